@@ -59,21 +59,8 @@ func OpenPublisher(ctx context.Context, options PublisherOptions) (*Publisher, e
 	if err := options.applyDefaults(); err != nil {
 		return nil, err
 	}
-	p := &Publisher{
-		options: options, startedAt: time.Now(), values: context.WithoutCancel(ctx), timerAt: race.Never,
-		opened: make(chan struct{}), stopped: make(chan struct{}), done: make(chan struct{}),
-	}
-	p.discoverer = discoverer{dialer: newViewerDialer(options.Dial, options.TLSConfig), entries: options.Entries}
-	p.discoverer.dialer.getTLSConfig = options.GetTLSConfig
-	p.machine = publishing.NewShow(publishing.Config{
-		Entries: options.Entries, Discovered: p.discoverer.getDiscovered, Seed: rand.Uint64(),
-		ResendBuffer: options.ResendBuffer, AckTimeout: options.AckTimeout,
-		Request: wire.IngestRequest{
-			Stream: options.Stream, Token: options.Token, Pinned: options.Pinned,
-			Ladder:    wire.LadderTerms{AcceptLower: options.AcceptLower, Continues: options.Continues},
-			Broadcast: segment.Broadcast{Format: options.Format, Renditions: options.Renditions},
-		},
-	}, publisherDriver{p}, publisherObserver{p})
+	p, config := newPublisher(ctx, options)
+	p.machine = publishing.NewShow(config, publisherDriver{p}, publisherObserver{p})
 	if ctx.Err() == nil {
 		p.advanceMachine()
 	}
@@ -88,6 +75,25 @@ func OpenPublisher(ctx context.Context, options PublisherOptions) (*Publisher, e
 		return nil, p.err
 	}
 	return p, nil
+}
+
+// newPublisher returns a publisher that lacks its machine, and the configuration for that.
+func newPublisher(ctx context.Context, options PublisherOptions) (*Publisher, publishing.Config) {
+	p := &Publisher{
+		options: options, startedAt: time.Now(), values: context.WithoutCancel(ctx), timerAt: race.Never,
+		opened: make(chan struct{}), stopped: make(chan struct{}), done: make(chan struct{}),
+	}
+	p.discoverer = discoverer{dialer: newViewerDialer(options.Dial, options.TLSConfig), entries: options.Entries}
+	p.discoverer.dialer.getTLSConfig = options.GetTLSConfig
+	return p, publishing.Config{
+		Entries: options.Entries, Discovered: p.discoverer.getDiscovered, Seed: rand.Uint64(),
+		ResendBuffer: options.ResendBuffer, AckTimeout: options.AckTimeout, HasInputEnded: options.HasInputEnded,
+		Request: wire.IngestRequest{
+			Stream: options.Stream, Token: options.Token, Pinned: options.Pinned, PreviousGrant: options.PreviousGrant,
+			Ladder:    wire.LadderTerms{AcceptLower: options.AcceptLower, Continues: options.Continues},
+			Broadcast: segment.Broadcast{Format: options.Format, Renditions: options.Renditions},
+		},
+	}
 }
 
 func isClosed(channel <-chan struct{}) bool {
@@ -160,6 +166,13 @@ func (p *Publisher) stopLocked(err error) {
 func (p *Publisher) Epoch() uint32 {
 	sequence, _ := p.GetPosition()
 	return sequence.Epoch()
+}
+
+// GetGrant returns the secret grant of that epoch, for PublisherOptions.PreviousGrant.
+func (p *Publisher) GetGrant() string {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.machine.GetGrant()
 }
 
 // GetFirstNumber returns the HLS media sequence number with which the first fMP4 segment continues the playlists of the

@@ -25,7 +25,7 @@ func (p *Publisher) GetRenditions() []Rendition {
 
 // PrepareLadder reserves capacity for other renditions, while the broadcast continues with the present ones. It
 // retries until the cluster admits them, refuses them for good, or ctx ends. The reservation lasts until SwitchLadder,
-// CancelLadder or the next PrepareLadder. It needs the directory, and a Token that is still valid. OnEvent must not call it.
+// CancelLadder or the next PrepareLadder. It needs the directory, and a Token that is not revoked. OnEvent must not call it.
 //
 // Viewers of a rendition continue on the one that has its name, so keep the names of those that remain.
 func (p *Publisher) PrepareLadder(ctx context.Context, renditions []Rendition) error {

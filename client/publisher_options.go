@@ -30,11 +30,17 @@ type PublisherOptions struct {
 	Renditions []Rendition // in ascending order of Bitrate
 
 	// AcceptLower lets a cluster that is short of capacity admit the broadcast with only its lowest rendition. Write takes
-	// every rendition regardless. The others are added at a keyframe once there is capacity, if Token is still valid.
+	// every rendition regardless. The others are added at a keyframe once there is capacity.
 	AcceptLower bool
 	// Continues, unless 0, is the caller's own previous epoch of Stream. The broadcast then goes on air with its first
 	// chunk, and fails with ErrSuperseded if another has followed that epoch by then.
 	Continues uint32
+	// PreviousGrant, unless "", is Publisher.GetGrant of the caller's own previous broadcast. While that is on air or
+	// interrupted, Token may have expired.
+	PreviousGrant string
+	// HasInputEnded, if set, reports whether the caller has only a backlog left. If so, the opening fails with ErrSuperseded
+	// instead of superseding a broadcast that began after it. It must not block.
+	HasInputEnded func() bool
 	// ResendBuffer is how much unacknowledged media is kept, whatever its age. 0 means DefaultResendBuffer.
 	ResendBuffer time.Duration
 	// AckTimeout ends the wait for the last acknowledgements once no segment has been stored for this long. 0 means DefaultAckTimeout.

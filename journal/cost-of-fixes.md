@@ -25,9 +25,26 @@ bin/ingest -cases rtmp -runs 1 -duration 5s
 
 All three medians are lower, and those of HLS and RTMP are below the range of 547cd82. The two commits' ranges overlap in every row, so three runs of 5 s neither establish nor exclude a regression.
 
-## Not measured
+Later, the medians of three runs were 27,075 native and 14,612 HLS viewers per core on f2734ff8, against 26,201 and 15,461 on 547cd82. The ranges overlap. TLS was not measured.
 
-The origin's capacity (`bench/origin`) and TLS. The only figure for the origin is the CPU time that `bin/ingest` also prints, in µs per stream-second: 3,015; 1,197; 1,053 (median 1,197) before, and 996; 1,060; 1,046 (median 1,046) after.
+## The origin's peak ingest
+
+`go run ./bench/origin -parts ingest` gave medians of 688, 993 and 792 MB/s with the fixes, against 1,234, 1,394 and 1,436 on 547cd82: 43% less, on a noisy disk. **The cause was not found.**
+The suspects were the payload hash (bf6a7d9a) and the entry file (abe9d08e). Builds without each were compared, in MB/s of acknowledged ingest:
+
+| Build | A: rounds | B: runs | B: median | B: raw append before each run |
+| --- | --- | --- | --- | --- |
+| 547cd82 | 1,060; 1,174; 1,201 | 1,237; 1,969; 1,389 | 1,389 | 730; 481; 1,537 |
+| With the fixes | 1,329; 1,081; 1,186 | 1,021; 939; 696 | 939 | 1,673; 1,705; 461 |
+| Without the payload hash | 1,073; 1,095; 1,222 | 1,576; 1,367; 495 | 1,367 | 460; 1,717; 501 |
+| Without writes to the entry file | 1,040; 1,083; 1,083 | 503; 612; 1,031 | 612 | 448; 440; 1,773 |
+| Without only its sync | | 847; 1,694; 654 | 847 | 1,023; 452; 495 |
+
+A is one run of f2734ff8, which did not yet sync the entry file, on three cores of a busy guest whose disk appended 3,000 to 4,900 MB/s. There the CPU is the limit, the builds do not differ, and the hash takes 3.5% of the profile.
+B is three runs of a98bdfd7, with one round of 8 s each, on an idle guest with 32 vCPUs. Its median is 32% lower than that of 547cd82, and the ranges do not overlap. But the disk's own rate varied fourfold, and so did the
+results of one build threefold. Removing the entry file did not help, and the runs without the hash neither confirm nor exclude it. The cost of the sync is below this noise. A run on a steady disk, or on tmpfs with many cores, would decide.
+
+For the origin, `bin/ingest` also prints the CPU time at a083204, in µs per stream-second: 3,015; 1,197; 1,053 (median 1,197) before, and 996; 1,060; 1,046 (median 1,046) after.
 
 ## Scenarios
 
@@ -43,3 +60,14 @@ The same kind of machine, three runs of each commit, alternating: `vokalo simula
 | | Unanswered joins | 3,670; 4,385; 3,807 | 1,268; 1,080; 1,044 | |
 
 547cd82 passed `starved` here, although it had failed that seed on 28 cores. The later count of unanswered joins omits SYNs that the kernel ignored.
+
+`flash-sale` (seed 101), `split-ownership` (2703) and `site-uplink` (300) then ran side by side on 16, 8 and 8 cores of one guest. That was a mistake: in five of the six rounds
+the guest waited 550 to 1,350 s for its host's CPUs, and most runs were void. In the last round it waited 3 s.
+
+| Scenario | 547cd82 | f2734ff8 |
+| --- | --- | --- |
+| `flash-sale` | void; void; void | void; void; **fail**: 3,387 cloud node-seconds against a limit of 3,260, with no violation, goodput 0.953 and reach 0.964 |
+| `split-ownership` | void; void; pass | void; **fail**: 2,858 missed segments after an edge's partition; pass |
+| `site-uplink` | void; void; **fail**: 7 missed segments | void; **fail**: 13 missed segments; pass |
+
+`vokalo plan` predicts 3,191 node-seconds for `flash-sale` with 547cd82 and with the fixes.

@@ -51,6 +51,7 @@ func newCheckpointCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		latest.Trust = latest.Trust.Merge(keys.Retirements) // the origins' disks may be from an older backup
 		expected := len(topology.Halls) * latest.Shards.Count
 		latest.MissingOriginCount = max(expected-originCount, 0)
 		if originCount < expected && !*allowsMissing {
@@ -115,9 +116,15 @@ func fetchLatestCheckpoint(
 	return latest, len(shardsByOrigin), nil
 }
 
+// isSpecialFile reports whether path is a link, pipe or device, which a rename would replace.
+func isSpecialFile(path string) bool {
+	info, err := os.Lstat(path)
+	return err == nil && !info.Mode().IsRegular()
+}
+
 // replaceOutput keeps an earlier file at path until data is on the disk. It writes a link or device in place.
 func replaceOutput(path string, data []byte) error {
-	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
+	if isSpecialFile(path) {
 		return os.WriteFile(path, data, 0o600)
 	}
 	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*.tmp")

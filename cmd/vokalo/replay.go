@@ -147,7 +147,7 @@ func saveFiles(command *cobra.Command, path string, open func(index int) (*http.
 			target = fmt.Sprintf("%s-%d%s", strings.TrimSuffix(path, extension), index+1, extension)
 			command.PrintErrf("the audio format or the rotation changed; the broadcast continues in %s\n", target)
 		}
-		if count > 1 && path == "-" {
+		if info, statErr := os.Stat(path); count > 1 && (path == "-" || statErr == nil && !info.Mode().IsRegular()) {
 			err = fmt.Errorf("the audio format or the rotation changed, so the broadcast needs %d files: give --output a file name", count)
 		} else {
 			err = saveReplay(command.OutOrStdout(), target, response.Body)
@@ -160,18 +160,26 @@ func saveFiles(command *cobra.Command, path string, open func(index int) (*http.
 	return nil
 }
 
-// saveReplay creates path only once the download is complete.
+// saveReplay creates path only once the download is complete and on the disk. It writes a link, pipe or device in place.
 func saveReplay(standardOutput io.Writer, path string, body io.Reader) error {
 	if path == "-" {
 		_, err := io.Copy(standardOutput, body)
 		return err
+	}
+	if isSpecialFile(path) {
+		file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o666)
+		if err != nil {
+			return err
+		}
+		_, err = io.Copy(file, body)
+		return errors.Join(err, file.Close())
 	}
 	file, err := os.Create(path + ".partial")
 	if err != nil {
 		return err
 	}
 	_, err = io.Copy(file, body)
-	if err = errors.Join(err, file.Close()); err != nil {
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return fmt.Errorf("the download is incomplete; what arrived is in %s: %w", file.Name(), err)
 	}
 	return os.Rename(file.Name(), path)

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/vokalo-live/vokalo/internal/relay/replay"
@@ -41,5 +42,23 @@ func TestReplaySavesEveryFileOrFails(t *testing.T) {
 	}
 	if runReplay("-") == nil {
 		t.Error("two files were written to standard output without an error")
+	}
+}
+
+func TestReplayWritesIntoANamedPipe(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "pipe")
+	if err := syscall.Mkfifo(path, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	reader, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer reader.Close()
+	if err := saveReplay(io.Discard, path, strings.NewReader("media")); err != nil {
+		t.Fatal(err)
+	}
+	if content, err := io.ReadAll(reader); string(content) != "media" {
+		t.Errorf("the pipe's reader got %q (error %v), expected %q", content, err, "media")
 	}
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -94,7 +95,7 @@ func newRetireCertificatesCommand() *cobra.Command {
 		if err != nil {
 			return trust, err
 		}
-		return trust, auth.RemoveSharedKeys(rootDirectory)
+		return trust, errors.Join(auth.RemoveSharedKeys(rootDirectory), auth.RecordRetirements(rootDirectory, false))
 	}
 	return newAdminCommand(command, retire, printTrust)
 }
@@ -105,10 +106,15 @@ func newRetireStreamKeysCommand() *cobra.Command {
 		Short: "Refuse the compact publish tokens that were signed before retire-certificates",
 	}
 	retire := func(ctx context.Context, client *admin.Client, _ []string) (admin.Trust, error) {
-		if err := auth.CheckConverted(command.Flag("keys").Value.String()); err != nil {
+		rootDirectory := command.Flag("keys").Value.String()
+		if err := auth.CheckConverted(rootDirectory); err != nil {
 			return admin.Trust{}, err
 		}
-		return client.WithdrawCredentials(ctx, admin.Withdrawal{SharedStreamKeys: true})
+		trust, err := client.WithdrawCredentials(ctx, admin.Withdrawal{SharedStreamKeys: true})
+		if err != nil {
+			return trust, err
+		}
+		return trust, auth.RecordRetirements(rootDirectory, true)
 	}
 	return newAdminCommand(command, retire, printTrust)
 }

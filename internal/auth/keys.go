@@ -44,6 +44,8 @@ type Keys struct {
 	Identity
 	// ClusterID is part of the name of the signing authority. A rotation keeps it.
 	ClusterID string
+	// Retirements are those of RecordRetirements. They take effect only once the directory commits them.
+	Retirements topology.Trust
 	// TicketClock belongs to one relay, so relays that run in one process each need their own Keys.
 	TicketClock TicketClock
 
@@ -69,6 +71,7 @@ type Keys struct {
 	confirmedTokens verificationCache[struct{}]
 	// knownCDNTickets outlast a replacement of the ticket key, since playlists that name them stay in use.
 	knownCDNTickets verificationCache[struct{}]
+	keptVouchers    verificationCache[string] // by ticket and stream; see KeepVoucher
 	cdnTickets      cdnTicketStore
 }
 
@@ -91,7 +94,7 @@ func LoadRoleKeys(rootDirectory string, role topology.Role) (*Keys, error) {
 // wrote, and the authority's private key lies beside it, the node issues its own certificate. A cloud relay's keys
 // may have no certificate yet; see Enroll.
 func LoadNodeKeys(directory string, identity Identity) (*Keys, error) {
-	keys := &Keys{Identity: identity, authorities: x509.NewCertPool()}
+	keys := &Keys{Identity: identity, Retirements: readRetirements(directory), authorities: x509.NewCertPool()}
 	err := keys.loadPublicFiles(directory)
 	if err == nil {
 		err = keys.loadCertificate(directory)

@@ -143,9 +143,28 @@ func (k *Keys) ConfirmPublishToken(token, stream string) {
 
 // VerifyPublishToken checks that token, in either format, permits publishing stream. Errors never contain the token.
 func (k *Keys) VerifyPublishToken(token, stream string) (PublishRight, error) {
+	return k.verifyPublishToken(token, stream, false)
+}
+
+// VerifyExpiredPublishToken is VerifyPublishToken for a token of which IsPublishTokenExpired is true, except for its expiry.
+func (k *Keys) VerifyExpiredPublishToken(token, stream string) (PublishRight, error) {
+	return k.verifyPublishToken(token, stream, IsPublishTokenExpired(token))
+}
+
+// IsPublishTokenExpired reports whether token states an expiry that has passed. It verifies nothing.
+func IsPublishTokenExpired(token string) bool {
+	expiresAt := PeekPublishRight(token).ExpiresAt
+	return !expiresAt.IsZero() && time.Since(expiresAt) >= clockTolerance
+}
+
+func (k *Keys) verifyPublishToken(token, stream string, ignoresExpiry bool) (PublishRight, error) {
 	right, header, mac := decodeCompactToken(token)
 	if header == nil {
-		if _, err := k.VerifyToken(token, ScopePublish, stream); err != nil {
+		option := jwt.WithExpirationRequired()
+		if ignoresExpiry {
+			option = jwt.WithTimeFunc(func() time.Time { return PeekPublishRight(token).ExpiresAt })
+		}
+		if _, err := k.verifyToken(token, ScopePublish, stream, option); err != nil {
 			return right, err
 		}
 		return PeekPublishRight(token), nil
@@ -156,7 +175,7 @@ func (k *Keys) VerifyPublishToken(token, stream string) (PublishRight, error) {
 	}
 	_, isConfirmed := k.confirmedTokens.find(token + " " + stream)
 	switch {
-	case time.Since(right.ExpiresAt) >= clockTolerance:
+	case time.Since(right.ExpiresAt) >= clockTolerance && !ignoresExpiry:
 		expiry := right.ExpiresAt.UTC().Format(time.RFC3339)
 		return PublishRight{}, fmt.Errorf("invalid %s token: it expired at %s", ScopePublish, expiry)
 	case k.IsInFuture(right.IssuedAt.Unix(), time.Now()):

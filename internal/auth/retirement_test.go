@@ -67,3 +67,20 @@ func TestRelayWithASlowClockAcceptsFreshTokens(t *testing.T) {
 		}
 	}
 }
+
+func TestKeysOfReplicasRecordRetirements(t *testing.T) {
+	root, _ := createUpgradedKeys(t)
+	issuedBefore, err := IssueNodeKeys(root, replicaIdentity)
+	requireNoError(t, err)
+	for _, isOfStreamKeys := range []bool{false, true} {
+		requireNoError(t, RecordRetirements(root, isOfStreamKeys))
+		before, err := LoadNodeKeys(issuedBefore, replicaIdentity)
+		requireNoError(t, err)
+		after := issueAndLoad(t, root, Identity{Role: replicaIdentity.Role, NodeID: "replacement"})
+		for _, keys := range []*Keys{before, after, loadKeyring(t, root).admin} {
+			if keys.Retirements.AcceptsSharedCertificates() || keys.Retirements.HasRetiredStreamKeys != isOfStreamKeys {
+				t.Errorf("the keys of %v record %+v after a retirement with isOfStreamKeys=%t", keys.Identity, keys.Retirements, isOfStreamKeys)
+			}
+		}
+	}
+}

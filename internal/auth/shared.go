@@ -15,8 +15,13 @@ const sharedSecretRetirement = "# These keys were rotated, so " + sharedSecretFi
 
 // hasRetiredSharedSecret reports whether the key directory has sharedSecretRetirement.
 func hasRetiredSharedSecret(directory string) bool {
+	return hasMarker(directory, sharedSecretRetirement)
+}
+
+// hasMarker reports whether the key directory's grantPublicFile has line.
+func hasMarker(directory, line string) bool {
 	data, err := os.ReadFile(filepath.Join(directory, grantPublicFile))
-	return err == nil && strings.Contains(string(data), strings.TrimSpace(sharedSecretRetirement))
+	return err == nil && strings.Contains(string(data), strings.TrimSpace(line))
 }
 
 // getSharedSecretPath returns where rootDirectory has its sharedSecretFile, if it has one.
@@ -56,4 +61,53 @@ func RemoveSharedKeys(rootDirectory string) error {
 		}
 	}
 	return writeCompactKey(rootDirectory)
+}
+
+// Lines of grantPublicFile that record a retirement. Unlike the directory's record, they outlast the loss of every node.
+const (
+	certificateRetirement = "# The shared certificates are retired.\n"
+	streamKeyRetirement   = "# The shared stream keys are retired.\n"
+)
+
+// RecordRetirements marks the admin's and the replicas' keys below rootDirectory, as far as it has them, after the
+// directory has retired the shared certificates, or with isOfStreamKeys the shared stream keys.
+func RecordRetirements(rootDirectory string, isOfStreamKeys bool) error {
+	nodes, err := os.ReadDir(filepath.Join(rootDirectory, nodesDirectory))
+	if ignoreAbsence(err) != nil {
+		return err
+	}
+	directories := []string{string(topology.RoleAdmin), string(topology.RoleDirectory)}
+	for _, node := range nodes {
+		if directory := filepath.Join(nodesDirectory, node.Name()); hasFile(filepath.Join(rootDirectory, directory, grantPrivateFile)) {
+			directories = append(directories, directory)
+		}
+	}
+	line := certificateRetirement
+	if isOfStreamKeys {
+		line = streamKeyRetirement
+	}
+	for _, directory := range directories {
+		if err := addMarker(filepath.Join(rootDirectory, directory), line); ignoreAbsence(err) != nil {
+			return fmt.Errorf("the retirement is in force, but not recorded in the keys: %w", err)
+		}
+	}
+	return nil
+}
+
+func addMarker(directory, line string) error {
+	path := filepath.Join(directory, grantPublicFile)
+	data, err := os.ReadFile(path)
+	if err != nil || hasMarker(directory, line) {
+		return err
+	}
+	return replaceFile(path, []byte(strings.TrimSpace(string(data))+"\n"+line))
+}
+
+// readRetirements returns what RecordRetirements has written to a key directory.
+func readRetirements(directory string) (retired topology.Trust) {
+	if hasMarker(directory, certificateRetirement) {
+		retired.Generation = 1
+	}
+	retired.HasRetiredStreamKeys = hasMarker(directory, streamKeyRetirement)
+	return retired
 }

@@ -112,7 +112,7 @@ func (k *Keys) VerifyVouchedTicket(encoded, voucher, stream string, now time.Tim
 	if err != nil || len(data) != ticketBodySize+ticketMACSize {
 		return Ticket{}, errors.New("ticket is malformed")
 	}
-	if err := k.authenticateTicket(data, encoded, stream); err != nil && !k.isVoucherValid(voucher, encoded, stream) {
+	if err := k.authenticateTicket(data, encoded, stream); err != nil && !k.isVouched(voucher, encoded, stream) {
 		return Ticket{}, err
 	}
 	timeField := binary.BigEndian.Uint64(data[1:])

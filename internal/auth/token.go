@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 // Scope is what a token permits. It is the JWT's audience, and carries the format's version.
@@ -57,6 +59,9 @@ type claims struct {
 	Bitrate    uint64 `json:"bitrate,omitempty"` // see PublishRight
 	Headroom
 	ReservedBitrate uint64 `json:"reserved,omitempty"` // see Grant
+	TokenExtension
+
+	Trust topology.Trust `json:"trust,omitzero"` // with scopeTrust
 }
 
 func signClaims(key ed25519.PrivateKey, scope Scope, stream string, c claims) (string, error) {
@@ -93,10 +98,14 @@ func (k *Keys) SignToken(scope Scope, stream string, now time.Time, lifetime tim
 // VerifyToken checks that token permits scope on stream ("" for ScopeAdmin), and
 // returns when it was issued, in whole seconds. Errors never contain the token.
 func (k *Keys) VerifyToken(token string, scope Scope, stream string) (issuedAt time.Time, err error) {
+	return k.verifyToken(token, scope, stream, jwt.WithExpirationRequired())
+}
+
+func (k *Keys) verifyToken(token string, scope Scope, stream string, option jwt.ParserOption) (issuedAt time.Time, err error) {
 	if token == "" {
 		return time.Time{}, fmt.Errorf("a %s token is required", scope)
 	}
-	c, err := parseClaims(k.getTokenKeys(scope), scope, token, jwt.WithExpirationRequired())
+	c, err := parseClaims(k.getTokenKeys(scope), scope, token, option)
 	switch {
 	case err != nil:
 		return time.Time{}, fmt.Errorf("invalid %s token: %w", scope, err)
@@ -152,6 +161,13 @@ type Grant struct {
 	Headroom
 	// ReservedBitrate is the sum of the bit/s of the broadcast that was on air when the grant was issued, or 0.
 	ReservedBitrate uint64
+	TokenExtension
+}
+
+// TokenExtension lets a grant that continues a running broadcast be attached with a publish token that has expired.
+type TokenExtension struct {
+	ExtendedUntil int64  `json:"token_until,omitempty"`   // in Unix seconds, or 0
+	TokenBitrate  uint64 `json:"token_bitrate,omitempty"` // PublishRight.Bitrate
 }
 
 // Headroom is how far a grant's bitrates may exceed those of the broadcast that it replaces, given the stream's audience
@@ -170,7 +186,7 @@ func (k *Keys) SignGrant(grant Grant) (string, error) {
 	}
 	return signClaims(k.grantPrivate[0], scopeGrant, grant.Stream, claims{
 		Epoch: grant.Epoch, Show: grant.Show, AddedShard: grant.AddedShard, Headroom: grant.Headroom,
-		ReservedBitrate: grant.ReservedBitrate,
+		ReservedBitrate: grant.ReservedBitrate, TokenExtension: grant.TokenExtension,
 	})
 }
 
@@ -186,7 +202,10 @@ func (k *Keys) VerifyGrant(encoded string) (Grant, error) {
 	if err != nil {
 		return Grant{}, fmt.Errorf("invalid grant: %w", err)
 	}
-	grant := Grant{Stream: c.Subject, Epoch: c.Epoch, Show: c.Show, AddedShard: c.AddedShard, Headroom: c.Headroom, ReservedBitrate: c.ReservedBitrate}
+	grant := Grant{
+		Stream: c.Subject, Epoch: c.Epoch, Show: c.Show, AddedShard: c.AddedShard, Headroom: c.Headroom,
+		ReservedBitrate: c.ReservedBitrate, TokenExtension: c.TokenExtension,
+	}
 	k.verifiedGrants.add(encoded, grant)
 	return grant, nil
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
@@ -13,6 +14,7 @@ type trustStore struct {
 	mutex   sync.Mutex
 	trust   topology.Trust
 	changed chan struct{} // closed at the next withdrawal of a certificate; nil until it is needed
+	signed  atomic.Pointer[[]signedTrust]
 }
 
 // SetTrust applies the directory's withdrawals. A directory that knows fewer than an earlier one undoes none.

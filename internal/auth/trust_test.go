@@ -237,3 +237,39 @@ func TestRelayAcceptsSkippedTicketKeyDuringTheOverlap(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyTheDirectorySignsRevocations(t *testing.T) {
+	keys, root := createKeyring(t)
+	_, otherRoot := createKeyring(t)
+	for _, signerRoot := range []string{otherRoot, root} {
+		signer := issueAndLoad(t, signerRoot, replicaIdentity)
+		signer.SetTrust(topology.Trust{Generation: 1, RevokedIDs: []string{edgeIdentity.NodeID}})
+		token, _, err := signer.SignTrust()
+		requireNoError(t, err)
+		keys.origin.ApplySignedTrust(token)
+		if err := keys.origin.CheckPeer(edgeIdentity); (err != nil) != (signerRoot == root) {
+			t.Errorf("CheckPeer returns %v after a token of this cluster: %t", err, signerRoot == root)
+		}
+	}
+}
+
+func TestRevocationOfARestoredDirectoryIsPassedOn(t *testing.T) {
+	keys, root := createKeyring(t)
+	for _, trust := range []topology.Trust{
+		{Generation: 1, RevokedIDs: []string{"a"}}, {Generation: 2, RevokedIDs: []string{"a", "b"}}, {Generation: 1, RevokedIDs: []string{"c"}},
+	} {
+		signer := issueAndLoad(t, root, replicaIdentity)
+		signer.SetTrust(trust)
+		token, _, err := signer.SignTrust()
+		requireNoError(t, err)
+		keys.origin.ApplySignedTrust(token)
+	}
+	count := 0
+	for token, serial := keys.origin.GetNextSignedTrust(0); token != ""; token, serial = keys.origin.GetNextSignedTrust(serial) {
+		keys.relay.ApplySignedTrust(token)
+		count++
+	}
+	if revoked := keys.relay.trust.getTrust().RevokedIDs; len(revoked) != 3 || count != 2 {
+		t.Errorf("%d tokens revoke %q, expected that 2 revoke a, b and c", count, revoked)
+	}
+}

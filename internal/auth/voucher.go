@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 )
 
@@ -93,6 +94,25 @@ func (k *Keys) SignVoucher(recipientID, ticket, stream string) string {
 	return formatVoucher(key, hashIssuer(k.NodeID), ticket, stream)
 }
 
+// KeepVoucher makes a valid voucher count for every later request with ticket, until its issuer is revoked.
+func (k *Keys) KeepVoucher(voucher, ticket, stream string) {
+	if k.isVoucherValid(voucher, ticket, stream) {
+		k.keptVouchers.add(ticket+stream, strings.Clone(voucher))
+	}
+}
+
+// isVouched reports whether voucher, or the one that is kept for ticket, is valid.
+func (k *Keys) isVouched(voucher, ticket, stream string) bool {
+	kept, _ := k.keptVouchers.find(ticket + stream)
+	return k.isVoucherValid(voucher, ticket, stream) || k.isVoucherValid(kept, ticket, stream)
+}
+
+// IsVoucherIssuer reports whether voucher names one of nodeIDs as its issuer. It does not verify voucher.
+func IsVoucherIssuer(voucher string, nodeIDs []string) bool {
+	data, _ := base64.RawURLEncoding.DecodeString(voucher) // a malformed one names no node
+	return slices.ContainsFunc(nodeIDs, func(nodeID string) bool { return bytes.HasPrefix(data, hashIssuer(nodeID)) })
+}
+
 // isVoucherValid reports whether a relay that is not revoked signed voucher for ticket at this relay.
 func (k *Keys) isVoucherValid(voucher, ticket, stream string) bool {
 	k.vouchers.mutex.RLock()
@@ -106,6 +126,5 @@ func (k *Keys) isVoucherValid(voucher, ticket, stream string) bool {
 	isSigner := func(secret []byte) bool {
 		return len(secret) > 0 && hmac.Equal([]byte(voucher), []byte(formatVoucher(deriveVoucherKey(secret, issuerHash), issuerHash, ticket, stream)))
 	}
-	isIssuer := func(nodeID string) bool { return bytes.Equal(hashIssuer(nodeID), issuerHash) }
-	return slices.ContainsFunc(secrets, isSigner) && !slices.ContainsFunc(k.trust.getTrust().RevokedIDs, isIssuer)
+	return slices.ContainsFunc(secrets, isSigner) && !IsVoucherIssuer(voucher, k.trust.getTrust().RevokedIDs)
 }

@@ -50,6 +50,16 @@ func TestVoucherOutlastsRevocationsOfOtherNodes(t *testing.T) {
 			t.Errorf("a ticket of the replaced key is accepted with %s", name)
 		}
 	}
+	holder := relays["holder"]
+	holder.KeepVoucher(voucher, ticket, "shop")
+	holder.KeepVoucher(revokedVoucher, ticket, "shop")
+	if _, err := holder.VerifyVouchedTicket(ticket, revokedVoucher, "shop", now); err != nil {
+		t.Errorf("a ticket with a kept voucher is refused: %v", err)
+	}
+	revokeNodes("first-revoked", "second-revoked", "issuer")
+	if _, err := holder.VerifyVouchedTicket(ticket, "", "shop", now); err == nil {
+		t.Error("a kept voucher outlasts the revocation of its issuer")
+	}
 }
 
 func TestSharedCertificateGetsNoVoucherKeys(t *testing.T) {

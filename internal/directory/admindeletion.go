@@ -36,8 +36,8 @@ func (t *term) describeDeletion(name string) (admin.Deletion, error) {
 	defer t.mutex.Unlock()
 	ordered, found := t.state.Deletions[name]
 	if !found && t.state.PrunedVersion != 0 {
-		return admin.Deletion{}, fmt.Errorf("%w: stream %q is not among the latest %d deletions; all earlier ones are erased",
-			state.ErrNotFound, name, state.KeptDeletionCount)
+		return admin.Deletion{}, fmt.Errorf("%w: stream %q has no deletion after checkpoint %d; all earlier ones are erased",
+			state.ErrNotFound, name, t.state.PrunedVersion)
 	} else if !found {
 		return admin.Deletion{}, fmt.Errorf("%w: no recording of stream %q has been deleted", state.ErrNotFound, name)
 	}

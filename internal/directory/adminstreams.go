@@ -21,6 +21,9 @@ import (
 
 // The methods in this file that do not serve a request need server.mutex.
 
+// maxExcessAge bounds the use of one findViewerExcess in a scan, between whose batches reports arrive.
+const maxExcessAge = 20 * time.Millisecond
+
 // shardSet has an element for each shard.
 type shardSet [topology.MaxShardCount]bool
 
@@ -134,8 +137,13 @@ func (t *term) serveStreamList(request *http.Request) (any, error) {
 	if len(rows) > pageSize && !byViewers {
 		page.Next = rows[pageSize-1].name
 	}
+	var excess leader.ViewerExcess
+	var excessAt time.Duration
 	for index := range scan.Locking(&t.mutex, slices.All(page.Streams)) {
-		page.Streams[index] = t.describeStream(rows[index].name, &originless)
+		if now := t.getElapsed(); index == 0 || now-excessAt > maxExcessAge {
+			excess, excessAt = t.findViewerExcess(now), now
+		}
+		page.Streams[index] = t.describeStream(rows[index].name, &originless, excess)
 	}
 	return page, nil
 }
@@ -156,17 +164,32 @@ func (t *term) serveStream(request *http.Request) (any, error) {
 	if _, found := t.state.Streams[name]; !found {
 		return nil, fmt.Errorf("%w: stream %q", state.ErrNotFound, name)
 	}
-	stream := t.describeStream(name, new(t.findOriginlessShards(now)))
+	stream := t.describeStream(name, new(t.findOriginlessShards(now)), t.findViewerExcess(now))
 	stream.Ingest, stream.Events = t.describeIngest(name, now), events
 	stream.Incidents = incidents[:min(len(incidents), maxStreamIncidentCount)]
 	return stream, nil
 }
 
-func (t *term) describeStream(name string, originless *shardSet) admin.Stream {
+func (t *term) findViewerExcess(now time.Duration) leader.ViewerExcess {
+	var current, stale []*leader.Session
+	for _, node := range t.state.Nodes {
+		switch session := t.tracker.GetSession(node); {
+		case session == nil || node.Role != topology.RoleRelay:
+		case t.isReportCurrent(node, now):
+			current = append(current, session)
+		default:
+			stale = append(stale, session)
+		}
+	}
+	return leader.NewViewerExcess(current, stale)
+}
+
+func (t *term) describeStream(name string, originless *shardSet, excess leader.ViewerExcess) admin.Stream {
 	record, total, group := t.state.Streams[name], t.tracker.GetStreamTotals()[name], topology.GetGroup(name)
 	stream := admin.Stream{
 		Name: name, Epoch: t.state.GetUsedEpoch(name, record.Epoch), State: t.classifyStream(name, total, originless),
-		Group: group, Shard: t.state.FindStreamShard(name), Holders: []admin.Holder{}, ViewerCount: total.ViewerCount,
+		Group: group, Shard: t.state.FindStreamShard(name), Holders: []admin.Holder{},
+		ViewerCount: max(total.ViewerCount-excess.CountViewers(name), 0),
 	}
 	stream.Interrupted = stream.State == admin.StreamInterrupted || stream.State == admin.StreamNoOrigin
 	stream.Open = stream.Interrupted || stream.State == admin.StreamLive

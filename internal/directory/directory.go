@@ -140,8 +140,10 @@ func Run(ctx context.Context, settings config.Node, logger *slog.Logger, registe
 	savedJournal := loadJournalFile(settings.DataDirectory, s.journal)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { s.runJournalWriter(ctx, savedJournal); return nil })
+	peerContext, closePeerConnections := context.WithCancel(context.WithoutCancel(ctx)) // outlasts ctx for RecordStop
+	defer closePeerConnections()
 	group.Go(func() error {
-		return serveHTTP(ctx, "listen", settings.Listen, trackConnections(s.newNodeServer()))
+		return serveHTTP(peerContext, "listen", settings.Listen, trackConnections(s.newNodeServer()))
 	})
 	if settings.Directory.AdminListen != "" {
 		group.Go(func() error { return s.serveAdmin(ctx) })
@@ -149,8 +151,17 @@ func Run(ctx context.Context, settings config.Node, logger *slog.Logger, registe
 	group.Go(func() error { s.pollPeers(ctx); return nil })
 	group.Go(func() error { s.followClusterClock(ctx); return nil })
 	group.Go(func() error { s.copyJournal(ctx); return nil })
-	group.Go(func() error { transport.Run(ctx); return nil })
-	group.Go(func() error { return s.runReplica(ctx) })
+	group.Go(func() error { transport.Run(peerContext); return nil })
+	group.Go(func() error {
+		defer closePeerConnections()
+		if err := s.runReplica(ctx); err != nil {
+			return err
+		}
+		if err := s.node.RecordStop(); err != nil {
+			logger.Warn("cannot record the stop; the next start needs every replica", "error", err)
+		}
+		return nil
+	})
 	return group.Wait()
 }
 

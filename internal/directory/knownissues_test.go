@@ -2,6 +2,7 @@ package directory_test
 
 import (
 	"context"
+	"errors"
 	"os"
 	"testing"
 	"time"
@@ -9,8 +10,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/config"
 	"github.com/vokalo-live/vokalo/internal/directory/agent"
-	"github.com/vokalo-live/vokalo/internal/directory/scan"
-	"github.com/vokalo-live/vokalo/internal/directory/state"
+	"github.com/vokalo-live/vokalo/internal/directory/replica"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -26,17 +26,6 @@ func reportKnownIssue(t *testing.T, isPresent bool, symptom string) {
 		t.Skip("XFAIL: " + symptom)
 	}
 	t.Log("XPASS: this did not occur: " + symptom)
-}
-
-func TestCutOffNodeRefusesRevokedNode(t *testing.T) {
-	cluster, connected := startShop(t)
-	isolated, path := cluster.startRelayBehindProxy("isolated")
-	revoked := cluster.startRelay("stolen", topology.TierEdge)
-	waitUntil(t, "the edge is activated", revoked.IsActivated)
-	path.blocked.Store(true)
-	cluster.sendRequest("", `POST /v1/trust/withdrawals {"node":"stolen"}`)
-	waitUntil(t, "a connected relay refuses the edge", func() bool { return connected.keys.CheckPeer(revoked.keys.Identity) != nil })
-	reportKnownIssue(t, isolated.keys.CheckPeer(revoked.keys.Identity) == nil, "a relay that is cut off accepts the revoked certificate")
 }
 
 func TestFilesOfAnEdgeForgeNoTicket(t *testing.T) {
@@ -55,15 +44,19 @@ func TestFilesOfAnEdgeForgeNoTicket(t *testing.T) {
 	reportKnownIssue(t, err == nil, "another relay accepts a resume ticket that was signed with an edge's files")
 }
 
-func TestReplicaRestartsWhileAnotherIsDown(t *testing.T) {
+func TestReplicaCrashesWhileAnotherIsDown(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, 3, config.Directory{})
 	cluster.waitUntilCaughtUp()
 	cluster.replicas[0].stop()
-	cluster.restartReplica(cluster.replicas[1], cluster.replicas[1].settings.DataDirectory)
+	cluster.replicas[1].stop()
+	store, err := replica.OpenStore(cluster.replicas[1].settings.DataDirectory, "replica 2 of 3")
+	requireNoError(t, err)
+	requireNoError(t, errors.Join(store.Persist(replica.Update{}), store.Close())) // removes the record of the stop
+	cluster.startReplica(cluster.replicas[1])
 	ctx, cancel := context.WithTimeout(t.Context(), outageTimeout)
 	defer cancel()
-	_, err := cluster.admin.GetStatus(ctx)
+	_, err = cluster.admin.GetStatus(ctx)
 	reportKnownIssue(t, err != nil, "two running replicas of three have no leader")
 }
 
@@ -74,26 +67,4 @@ func TestLadderChangesWhileTheDirectoryIsDown(t *testing.T) {
 	defer cancel()
 	_, err := relay.OpenBroadcast(ctx, "shop", relay.publishToken)
 	reportKnownIssue(t, err != nil, "a running stream gets no epoch for another resolution")
-}
-
-func TestRetirementOutlastsTheLossOfEveryDisk(t *testing.T) {
-	reportKnownIssue(t, restoreBackupFromBeforeRetirement(t, false).AcceptsSharedCertificates(), "the shared certificates are accepted again")
-}
-
-func TestRestoreKeepsTheEnrolledKey(t *testing.T) {
-	const id = "auto-1"
-	activation := &state.Activation{Node: topology.Node{ID: id, Role: topology.RoleRelay, Tier: topology.TierCloud, Address: "cloud:1", EgressRate: 1}}
-	lost := state.New()
-	for _, command := range []state.Command{
-		{Initialize: 1}, {Upgrade: state.LatestVersion}, {Identify: &state.Identity{ClusterID: "cluster", DirectoryID: "first"}},
-		{RecordInstance: id}, {Enroll: &state.Enrollment{NodeID: id, PublicKey: []byte("key")}}, {Activate: activation},
-	} {
-		requireNoError(t, lost.Apply(command).Err)
-	}
-	checkpoint, err := lost.MakeCheckpoint(scan.NoLock{}, topology.CheckpointReport{})
-	requireNoError(t, err)
-	restored, err := state.Restore(checkpoint)
-	requireNoError(t, err)
-	requireNoError(t, restored.Apply(state.Command{Activate: activation}).Err)
-	reportKnownIssue(t, restored.Nodes[id].EnrolledKey == nil, "a rotation cannot renew the certificate of an adopted instance")
 }

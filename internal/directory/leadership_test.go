@@ -2,6 +2,7 @@ package directory_test
 
 import (
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -63,6 +64,25 @@ func TestRestartAtTheSameAddressNeedsNoBootLog(t *testing.T) {
 	requirePromptActivation(t, cluster, settings, rebooted)
 }
 
+// Like a node behind NAT after a reboot, the new process has neither proof that the recorded one has exited.
+func TestNodeIsNotDownWhileItsActivationIsDeferred(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 1, config.Directory{})
+	first := cluster.startRelay("rebooted", topology.TierCentral)
+	waitUntil(t, "the first process is activated", first.IsActivated)
+	cluster.replicas[0].stop()
+	first.stop()
+	cluster.startReplica(cluster.replicas[0])
+	second := cluster.startRelay("rebooted", topology.TierCentral)
+	for ; !second.IsActivated(); time.Sleep(100 * time.Millisecond) {
+		for _, problem := range cluster.getStatus().Problems {
+			if problem.Node == "rebooted" {
+				t.Fatalf("the status has %+v", problem)
+			}
+		}
+	}
+}
+
 // requirePromptActivation replaces the process of settings by that of nextSettings while the only replica restarts.
 func requirePromptActivation(t *testing.T, cluster *testCluster, settings, nextSettings config.Node) {
 	first := cluster.startNode(settings)
@@ -95,4 +115,26 @@ func TestNewProcessRegistersAfterRunningOnesInRestore(t *testing.T) {
 	if waited := time.Since(start); waited < 2*time.Second {
 		t.Errorf("a new process took the ID after %v, expected that a running one has 2 s to claim it", waited)
 	}
+}
+
+func TestReplicaRestartsWhileAnotherIsDown(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 3, config.Directory{})
+	cluster.waitUntilCaughtUp()
+	cluster.replicas[0].stop()
+	cluster.restartReplica(cluster.replicas[1], cluster.replicas[1].settings.DataDirectory)
+	if cluster.findLeader() == cluster.replicas[0] {
+		t.Error("the stopped replica is named as the leader")
+	}
+}
+
+func TestNodeFindsALeaderThatHasMoved(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 3, config.Directory{})
+	cluster.waitUntilCaughtUp()
+	settings := cluster.describeRelay("outdated", topology.TierEdge)
+	settings.Replicas = slices.Clone(settings.Replicas)
+	settings.Replicas[slices.Index(cluster.replicas, cluster.findLeader())], _ = reserveAddresses(t) // nothing listens there
+	cluster.startRelay("first", topology.TierEdge)                                                   // so that the leader has as many callers as its followers
+	waitUntil(t, "the relay is activated", cluster.startNode(settings).IsActivated)
 }

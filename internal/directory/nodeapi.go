@@ -102,6 +102,9 @@ func adaptNodeCall[Request any](
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		body, err := call(request)
 		if err != nil {
+			if address := s.findOtherLeader(); address != "" {
+				writer.Header().Set(protocol.LeaderHeader, fmt.Sprint(slices.Index(s.settings.Replicas, address), " ", address))
+			}
 			http.Error(writer, err.Error(), getStatusCode(err))
 			return
 		}
@@ -111,7 +114,7 @@ func adaptNodeCall[Request any](
 }
 
 func (t *term) handleOpen(ctx context.Context, peer auth.Identity, request *protocol.OpenRequest) (any, error) {
-	issuedAt, err := t.findIssueTime(peer, request)
+	issuedAt, extension, err := t.authorizeOpen(peer, request)
 	if err != nil {
 		return nil, err
 	}
@@ -124,7 +127,7 @@ func (t *term) handleOpen(ctx context.Context, peer auth.Identity, request *prot
 		return nil, err
 	}
 	t.metrics.opens.Inc()
-	return t.signGrant(auth.Grant{Stream: request.Stream, Epoch: result.Epoch, Show: result.Show}, false)
+	return t.signGrant(auth.Grant{Stream: request.Stream, Epoch: result.Epoch, Show: result.Show, TokenExtension: extension}, false)
 }
 
 func (t *term) handleRenew(_ context.Context, _ auth.Identity, request *protocol.RenewRequest) (any, error) {
@@ -207,6 +210,11 @@ func (t *term) handleHeartbeat(ctx context.Context, peer auth.Identity, heartbea
 		t.keys.AddVoucherKeys(&reply.TicketKeys, peer, recipientIDs[:min(len(recipientIDs), maxVoucherKeysPerReply)])
 		if heartbeat.Report.GetCDN().NeedsTickets {
 			reply.TicketKeys.CDN = t.listCDNTickets()
+		}
+	}
+	if reply.Activated && (heartbeat.NeedsSignedTrust || reply.Delta != nil) {
+		if reply.SignedTrust, err = t.signTrustFor(heartbeat); err != nil {
+			return nil, err
 		}
 	}
 	if encodeCheckpoint != nil {

@@ -1,9 +1,12 @@
 package directory_test
 
 import (
+	"fmt"
 	"net/http"
 	"testing"
 
+	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/config"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -43,7 +46,8 @@ func TestRestoreAdoptsShowThatEndedInTheOutage(t *testing.T) {
 }
 
 // restoreBackupFromBeforeRetirement returns the trust of a directory that was restored from a backup older than
-// `trust retire-certificates`. hasSurvivor keeps running an edge that knew of the retirement.
+// `trust retire-certificates`. hasSurvivor keeps running an edge that knew of the retirement. Otherwise only
+// the keys have it, as the command leaves them.
 func restoreBackupFromBeforeRetirement(t *testing.T, hasSurvivor bool) topology.Trust {
 	cluster, central := startShop(t)
 	central.stop()
@@ -53,6 +57,7 @@ func restoreBackupFromBeforeRetirement(t *testing.T, hasSurvivor bool) topology.
 	waitUntil(t, "the edge knows of the retirement", func() bool { return edge.IsActivated() && !edge.GetView().Trust.AcceptsSharedCertificates() })
 	if !hasSurvivor {
 		edge.stop()
+		requireNoError(t, auth.RecordRetirements(cluster.keyRoot, false))
 	}
 	cluster.restoreDirectory(backup)
 	newcomer := cluster.startRelay("newcomer", topology.TierCentral)
@@ -63,6 +68,12 @@ func restoreBackupFromBeforeRetirement(t *testing.T, hasSurvivor bool) topology.
 
 func TestRestoreLearnsOfRetiredCertificatesFromAnEdge(t *testing.T) {
 	if trust := restoreBackupFromBeforeRetirement(t, true); trust.AcceptsSharedCertificates() {
+		t.Errorf("trust is %+v, expected that the shared certificates stay retired", trust)
+	}
+}
+
+func TestRetirementOutlastsTheLossOfEveryDisk(t *testing.T) {
+	if trust := restoreBackupFromBeforeRetirement(t, false); trust.AcceptsSharedCertificates() {
 		t.Errorf("trust is %+v, expected that the shared certificates stay retired", trust)
 	}
 }
@@ -80,8 +91,33 @@ func TestRestoredDirectoryDeniesNoNodeOrStream(t *testing.T) {
 	})
 	for _, text := range []string{
 		"GET /v1/nodes/c0", "POST /v1/nodes/c0/drain", "GET /v1/streams", "GET /v1/streams/shop", "POST /v1/streams/shop/end",
-		"POST /v1/streams/shop/cues {}",
+		"POST /v1/streams/shop/cues {}", "POST /v1/streams/shop/end?revoke=true", "DELETE /v1/streams/shop/recordings",
+		`POST /v1/trust/withdrawals {"node":"c0"}`,
 	} {
 		cluster.requireAnswer(http.StatusServiceUnavailable, "", text)
+	}
+}
+
+func TestRestoredDirectoryDeniesNoStreamOfAMissingShard(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 1, config.Directory{ShardCount: 2})
+	checkpoint := topology.Checkpoint{
+		ClusterID: cluster.getStatus().ClusterID, Lineage: topology.Lineage{CheckpointID: topology.CheckpointID{DirectoryID: "lost", Version: 5}},
+		Shards: topology.ShardTable{Count: 2}, Policy: topology.Policy{Playback: topology.PlaybackPublic}, MissingOriginCount: 4,
+	}
+	cluster.restoreDirectory(checkpoint)
+	origin := cluster.startOrigin("a", 0)
+	origin.report.Store(&topology.Report{Checkpoint: new(topology.CheckpointReport)})
+	waitUntil(t, "the origin has a checkpoint", func() bool { return origin.GetCheckpoint() != nil })
+	origin.report.Store(&topology.Report{Checkpoint: &topology.CheckpointReport{CheckpointID: origin.GetCheckpoint().CheckpointID}})
+	waitUntil(t, "the adoption has ended", func() bool {
+		statusCode, _ := cluster.sendRequest("", "GET /v1/streams")
+		return statusCode == http.StatusOK
+	})
+	for index := range 8 {
+		name := fmt.Sprint("shop-", index)
+		expected := []int{http.StatusNotFound, http.StatusServiceUnavailable}[checkpoint.Shards.ListAssignments(name).ResolveShard(0)]
+		cluster.requireAnswer(expected, "", "GET /v1/streams/"+name)
+		cluster.requireAnswer(expected, "", "POST /v1/streams/"+name+"/end")
 	}
 }

@@ -67,6 +67,9 @@ func (t *term) observeHealth(status *admin.Status) health.Cluster {
 		if t.isLive(node, now) && !t.isReportCurrent(node, now) {
 			cluster.StaleNodeIDs = append(cluster.StaleNodeIDs, id)
 		}
+		if deferredAt, isDeferred := t.deferredAt[id]; isDeferred && now-deferredAt < leader.LeaseDuration {
+			cluster.RestartedNodeIDs = append(cluster.RestartedNodeIDs, id)
+		}
 		t.addNode(status, node, oldestReportAt, now)
 	}
 	return cluster

@@ -39,6 +39,8 @@ type term struct {
 	reportedPauses map[string]topology.Pause
 	// contestedAt has, by node, the time at which a second process was last heard.
 	contestedAt map[string]time.Duration
+	// deferredAt has, by node, when the activation of a new process was last deferred for one that has not reported.
+	deferredAt  map[string]time.Duration
 	cueRequests cueRequestLog
 
 	timelineMutex sync.Mutex // taken before server.mutex
@@ -51,7 +53,7 @@ func (s *server) newTerm(number uint64) *term {
 	t.tracker.Lock = &s.mutex
 	t.reportedPauses = map[string]topology.Pause{}
 	t.resumeIncidents()
-	t.contestedAt = map[string]time.Duration{}
+	t.contestedAt, t.deferredAt = map[string]time.Duration{}, map[string]time.Duration{}
 	if s.cloud != nil {
 		t.autoscaler = autoscale.NewController(newScalingSettings(s.settings.Directory.Cloud), observe.State{Observer: t.observeCluster, Execute: t.execute}, s.cloud, s.logger)
 	}
@@ -150,6 +152,11 @@ func (t *term) initializeCluster(ctx context.Context) {
 		t.logger.Error("directory.shard_count is ignored, because it applies only to a new cluster; use `vokalo shard grow`", "configured", configured, "committed", committed)
 	}
 	t.upgradeState(ctx)
+	if err := t.commitRecordedRetirements(ctx); err != nil {
+		t.logger.Warn("cannot commit the retirements that key_directory records", "error", err)
+		time.Sleep(replica.TickInterval)
+		return
+	}
 	t.initialized.Store(true)
 }
 

@@ -92,6 +92,21 @@ func (t *term) serveWithdrawal(request *http.Request) (any, error) {
 	return t.serveTrust(request)
 }
 
+// commitRecordedRetirements repeats those of this replica's keys that a restore from an older backup has undone.
+func (t *term) commitRecordedRetirements(ctx context.Context) error {
+	t.mutex.Lock()
+	trust, isUpgraded := t.state.Trust, t.state.IsUpgraded()
+	t.mutex.Unlock()
+	withdrawal := state.Withdrawal{
+		SharedCertificates: trust.AcceptsSharedCertificates() && !t.keys.Retirements.AcceptsSharedCertificates(),
+		SharedStreamKeys:   !trust.HasRetiredStreamKeys && t.keys.Retirements.HasRetiredStreamKeys,
+	}
+	if !isUpgraded || withdrawal == (state.Withdrawal{}) {
+		return nil
+	}
+	return t.execute(ctx, state.Command{Withdraw: &withdrawal})
+}
+
 // checkWithdrawal refuses one that would lock out running nodes, unless it is forced. It never locks out a replica.
 func (t *term) checkWithdrawal(asked admin.Withdrawal) error {
 	t.mutex.Lock()
@@ -123,6 +138,15 @@ func (t *term) checkWithdrawal(asked admin.Withdrawal) error {
 			"give them keys from `vokalo issue-keys`, or use --force", state.ErrConflict, len(users), users[0])
 	}
 	return nil
+}
+
+// signTrustFor returns protocol.HeartbeatReply.SignedTrust.
+func (t *term) signTrustFor(heartbeat *protocol.Heartbeat) (string, error) {
+	token, generation, err := t.keys.SignTrust()
+	if generation == heartbeat.TrustGeneration && !heartbeat.NeedsSignedTrust {
+		return "", err
+	}
+	return token, err
 }
 
 // replicaName stands for any other replica in sharedKeyUsers. No node ID has a space.
@@ -237,6 +261,7 @@ func (t *term) checkActivation(ctx context.Context, peer auth.Identity, heartbea
 	hasExited := slices.Contains(heartbeat.ExitedBootIDs, node.BootID) || holdsAddress && node.Address == heartbeat.Activate.Address
 	mayBeSearching := (session == nil || !session.Reported) && !hasExited
 	if mayBeSearching && node.Alive && node.State != topology.StateSealed && t.getElapsed() < leader.FirstLeaseDuration {
+		t.deferredAt[node.ID] = t.getElapsed()
 		return fmt.Errorf("%w: the previous process of node %q may still be searching for this leader", state.ErrUnavailable, node.ID)
 	}
 	// A process that has exited has closed its connection, so a restart does not wait for the lease.

@@ -89,7 +89,9 @@ type Conn struct {
 	reader   *wire.FrameReader
 	openedAt time.Time
 
-	heartbeatFrame []byte // owned by sendHeartbeat
+	// sendHeartbeat owns these.
+	heartbeatFrame  []byte
+	sentTrustSerial uint64
 
 	backlog     atomic.Pointer[Backlog]
 	unsentLimit int // owned by the writer
@@ -139,7 +141,9 @@ func (c *Conn) sendHeartbeat() {
 	if err := c.health.CheckTimeout(now, c.GetQueueDelay(), c.options.Timeout); err != nil {
 		c.closeWithError(fmt.Errorf("link to %s: %w", c.PeerID, err))
 	}
-	c.heartbeatFrame = c.health.AppendHeartbeat(c.heartbeatFrame[:0], now, c.options.NewHeartbeat(c.getBacklog()))
+	heartbeat := c.options.NewHeartbeat(c.getBacklog())
+	heartbeat.SignedTrust, c.sentTrustSerial = c.options.Keys.GetNextSignedTrust(c.sentTrustSerial)
+	c.heartbeatFrame = c.health.AppendHeartbeat(c.heartbeatFrame[:0], now, heartbeat)
 	c.SendWithPayload(c.heartbeatFrame, nil)
 }
 
@@ -182,7 +186,9 @@ func (c *Conn) handleHeartbeat(frame wire.Frame) error {
 	if socket, ok := c.socket.Conn.(*rawio.Conn); ok {
 		now -= socket.GetBatchingDelay() // or the wait for Poll would count as the path's own delay
 	}
-	return c.health.HandleHeartbeat(now, frame)
+	err := c.health.HandleHeartbeat(now, frame)
+	c.options.Keys.ApplySignedTrust(c.health.peerSignedTrust)
+	return err
 }
 
 // GetStaleness bounds how long ago the peer may have sent something that has not been received yet.

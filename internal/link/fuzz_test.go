@@ -6,6 +6,7 @@ import (
 	"net"
 	"testing"
 
+	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -21,7 +22,7 @@ func FuzzReceive(f *testing.F) {
 		defer peer.Close()
 		c := newConn(socket, func(s net.Conn) *tls.Conn { return tls.Server(s, &tls.Config{}) })
 		defer c.Close()
-		c.reader = wire.NewFrameReader(bytes.NewReader(data))
+		c.reader, c.options.Keys = wire.NewFrameReader(bytes.NewReader(data)), new(auth.Keys)
 		_, err := c.readHello()
 		if c.PeerRole != "" {
 			t.Errorf("the peer has role %q without a certificate", c.PeerRole)

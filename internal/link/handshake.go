@@ -148,6 +148,7 @@ func (c *Conn) accept(keys *auth.Keys, handlers map[Service]Handler) (Handler, e
 	if err := c.writeHello(peer.service, handler.Options.NodeID, keys); err != nil {
 		return Handler{}, err
 	}
+	handler.Options.Keys = keys
 	c.start(handler.Options, peer.clock)
 	go c.closeOnRevocation(keys)
 	return handler, nil

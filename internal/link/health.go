@@ -27,6 +27,10 @@ const (
 	ConditionShortage
 	// ConditionIngestLate: most of its broadcasters' chunks arrive late.
 	ConditionIngestLate
+	// ConditionFull: further subscriptions or renditions would take its reserve for a failed parent's subscribers.
+	ConditionFull
+	// ConditionPaced: since the previous heartbeat, this link has mostly waited for the sender's own rate limit.
+	ConditionPaced
 )
 
 // Heartbeat is what one end of a link reports about itself.
@@ -34,6 +38,8 @@ type Heartbeat struct {
 	Status       uint64
 	Conditions   Conditions
 	BacklogDelay time.Duration // see Backlog.GetDelay
+	// SignedTrust is from auth.Keys.GetNextSignedTrust, so a link carries each token once.
+	SignedTrust string
 }
 
 // PeerState is the peer's latest Heartbeat, and its age.
@@ -54,6 +60,7 @@ func (s PeerState) GetLag() time.Duration { return s.Staleness + s.BacklogDelay 
 type Health struct {
 	// clockOffset is the least observed (local clock - peer clock), as of clockOffsetAt.
 	clockOffset, clockOffsetAt time.Duration
+	peerSignedTrust            string // of the latest heartbeat
 
 	freshAt       atomic.Int64 // when the latest heartbeat would have arrived on an idle path
 	heardAt       atomic.Int64 // when it did arrive
@@ -63,6 +70,8 @@ type Health struct {
 	hasHeartbeat     atomic.Bool
 	peerConditions   atomic.Uint64
 	peerBacklogDelay atomic.Int64
+
+	sentAt, pacingTime atomic.Int64 // of this end's latest heartbeat, and the waits since
 }
 
 // Start records the peer's hello, which carried peerClock.
@@ -72,15 +81,24 @@ func (h *Health) Start(now, peerClock time.Duration) {
 	h.heardAt.Store(int64(now))
 }
 
+// RecordPacing counts a write's wait for Options.Limiter.
+func (h *Health) RecordPacing(delay time.Duration) { h.pacingTime.Add(int64(delay)) }
+
 // AppendHeartbeat appends this end's heartbeat frame.
 func (h *Health) AppendHeartbeat(buffer []byte, now time.Duration, heartbeat Heartbeat) []byte {
+	if elapsed := int64(now) - h.sentAt.Swap(int64(now)); 2*h.pacingTime.Swap(0) > elapsed {
+		heartbeat.Conditions |= ConditionPaced
+	}
 	e := wire.BeginFrame(buffer, wire.TypeLinkHeartbeat)
 	e.PutDuration(now)
 	e.PutDuration(h.GetStaleness(now))
 	e.PutUint(heartbeat.Status)
-	if heartbeat.Conditions != 0 || heartbeat.BacklogDelay > 0 {
+	if heartbeat.Conditions != 0 || heartbeat.BacklogDelay > 0 || heartbeat.SignedTrust != "" {
 		e.PutUint(uint64(heartbeat.Conditions))
 		e.PutDuration(heartbeat.BacklogDelay)
+	}
+	if heartbeat.SignedTrust != "" {
+		e.PutString(heartbeat.SignedTrust)
 	}
 	return e.EndFrame()
 }
@@ -93,6 +111,9 @@ func (h *Health) HandleHeartbeat(now time.Duration, frame wire.Frame) error {
 	var backlogDelay time.Duration
 	if len(d.GetRest()) > 0 {
 		conditions, backlogDelay = d.GetUint(), d.GetDuration()
+	}
+	if h.peerSignedTrust = ""; len(d.GetRest()) > 0 {
+		h.peerSignedTrust = d.GetString()
 	}
 	if err := d.Err(); err != nil {
 		return err

@@ -271,7 +271,9 @@ func (c *Conn) flush(buffers *writeBuffers, plaintext []byte) (err error) {
 		}
 		time.Sleep(delay)
 	}
-	time.Sleep(limiter.Charge(time.Now(), budget.GetWireSize(len(buffers.ciphertext))))
+	delay := limiter.Charge(time.Now(), budget.GetWireSize(len(buffers.ciphertext)))
+	c.health.RecordPacing(delay)
+	time.Sleep(delay)
 	_, err = c.socket.Conn.Write(buffers.ciphertext)
 
 	q := &c.queue

@@ -13,8 +13,16 @@ import (
 // minPopularAudience is the number of viewers behind one subscription from which it overtakes the long tail.
 const minPopularAudience = 8
 
-// ComputePriority returns the rank of a stream with audience viewers that costs rate bytes per second.
-func ComputePriority(audience int, rate float64) float64 { return float64(audience) / max(rate, 1) }
+// Rank is a stream's claim on a link that is short.
+type Rank struct {
+	Audience int
+	Rate     float64 // bytes per second
+}
+
+// CompareRanks sorts the most watched stream first, and among equals that with the lowest rate.
+func CompareRanks(a, b Rank) int {
+	return cmp.Or(cmp.Compare(b.Audience, a.Audience), cmp.Compare(a.Rate, b.Rate))
+}
 
 // computePopularity returns 0 for the long tail, and 1 more for each doubling of audience.
 func computePopularity(audience int) int { return bits.Len(uint(audience / minPopularAudience)) }

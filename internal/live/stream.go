@@ -25,6 +25,7 @@ type Stream struct {
 
 	mutex         sync.Mutex
 	status        wire.Status
+	showEnds      []wire.ShowEnd // see ShowEndSink
 	subscriptions []*Subscription
 	renditions    [segment.MaxRenditions]renditionState
 	idleSince     time.Time // when the last subscription closed

@@ -65,6 +65,7 @@ func (t *Table) Subscribe(name string, lease Lease, sink Sink) *Subscription {
 	stream.mutex.Lock()
 	defer stream.mutex.Unlock()
 	stream.subscriptions = append(stream.subscriptions, subscription)
+	subscription.passShowEnds()
 	sink.HandleStatus(stream.status)
 	if len(stream.subscriptions) == 1 || lease.Slot != "" || lease.MayUseReserve {
 		t.onDemand(name)

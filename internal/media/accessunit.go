@@ -68,6 +68,7 @@ func hasRecoveryPoint(unit []byte) bool {
 type picturePiece struct {
 	Sample
 	isContinuation bool
+	isConsecutive  bool // no reference frame is missing between the previous frame and this one
 }
 
 // assembler finds the access units (H.264, 7.4.1.2.3) in the samples of one video track. It holds back only
@@ -161,8 +162,9 @@ func (a *assembler) addSample(sample Sample) ([]picturePiece, error) {
 		switch nalType := unit[0] & 0x1f; {
 		case nalType == nalTypeSlice || nalType == nalTypePartitionA || nalType == nalTypeIDR:
 			header := parseSliceHeader(unit, &a.sps)
-			if a.startsFrame(header, len(a.pieces) > 0) {
+			if isConsecutive := a.isConsecutive(header); a.startsFrame(header, len(a.pieces) > 0) {
 				beginPiece(false)
+				a.pieces[len(a.pieces)-1].isConsecutive = isConsecutive
 				isMarked := a.isPrefixKeyframe || sample.Keyframe && len(a.pieces) == 1
 				// Some RTMP encoders mark every frame as a keyframe, and some none.
 				a.pieces[len(a.pieces)-1].Keyframe = header.isIDR && sample.Duration == 0 ||
@@ -194,6 +196,15 @@ func (a *assembler) addSample(sample Sample) ([]picturePiece, error) {
 		return nil, NewInputError("%d bytes of H.264 arrived without a slice, limit %d", len(a.prefix), segment.MaxPayloadSize)
 	}
 	return a.pieces, nil
+}
+
+// isConsecutive reports whether header has the frame_num that follows the current picture's (H.264, 7.4.3).
+func (a *assembler) isConsecutive(header sliceHeader) bool {
+	expected := a.picture.frameNumber
+	if a.picture.isReference {
+		expected = (expected + 1) & (1<<(a.sps.Log2MaxFrameNumMinus4+4) - 1)
+	}
+	return header.isValid && a.picture.isValid && header.frameNumber == expected
 }
 
 // startsFrame reports whether the slice with header is the first of a frame. followsSlice is set if its sample has an earlier slice.

@@ -95,10 +95,13 @@ func (g *audioGrid) appendFrame(queue []Sample, sample *Sample) []Sample {
 	return g.appendData(queue, sample.Data)
 }
 
-// buildLeadingSilence returns as many silent frames as fit between start and the frame first.
+// buildLeadingSilence returns the fewest silent frames before the frame first that begin no later than start.
 func buildLeadingSilence(start time.Duration, first *Sample) []Sample {
 	var grid audioGrid
 	frameCount := int64((first.DecodeTime - start) / (first.Config.GetAudioDuration(1) + time.Microsecond))
+	for first.DecodeTime-first.Config.GetAudioDuration(frameCount) > start {
+		frameCount++
+	}
 	grid.startRun(first.Config, first.DecodeTime-first.Config.GetAudioDuration(frameCount))
 	return grid.appendSilence(nil, first.DecodeTime)
 }

@@ -14,7 +14,7 @@ const (
 	// freezeMargin keeps the repeats behind the timestamp of a picture that returns.
 	freezeMargin        = 200 * time.Millisecond
 	frozenFrameDuration = 100 * time.Millisecond
-	frozenFrameCount    = 20 // in one group of pictures, which lets viewers join
+	frozenFrameCount    = 20 // in one group of pictures, which lets viewers join; more if the bitrate is too low
 	// maxBufferedCount is how many pictures an H.264 decoder holds, at most.
 	maxBufferedCount = 16
 )
@@ -26,18 +26,18 @@ type frozenSource struct {
 	frameIndex uint32
 }
 
-// hasStopped reports whether t had a steady frame rate, and has had no picture for too long while audio arrived.
+// hasStopped reports whether t has had no picture for too long while audio arrived.
 func (p *Packager) hasStopped(t *track) bool {
 	timeout := stallTimeout
 	if monitor := &p.timeline.monitor; monitor.hasBaseline {
 		timeout = min(freezeTimeout+2*monitor.uncertainty, stallTimeout)
 	}
-	return t.frozen == nil && t.clock.sampleCount > freezeIntervalCount && !p.allowsLookahead(t) &&
+	return t.frozen == nil && !p.allowsLookahead(t) &&
 		p.timeline.getOppositePosition(Video)-max(t.horizon, t.clock.getStatedEnd(), t.pauseEnd) > max(timeout, freezeIntervalCount*t.clock.interval)
 }
 
-// freezeVideo extends the video tracks with repeats once all of them have stopped, each until its next keyframe.
-// The repeats replace the decoder's references, so the pictures before that keyframe are dropped.
+// freezeVideo extends the video tracks with repeats once all of them have stopped, each until it returns.
+// The repeats replace the decoder's references; see restoreReferences.
 func (p *Packager) freezeVideo() {
 	if p.flushing || p.black != nil || !p.hasAudio {
 		return
@@ -47,12 +47,22 @@ func (p *Packager) freezeVideo() {
 		for _, t := range p.videos {
 			start = max(start, t.horizon, t.clock.last+t.clock.interval, t.pauseEnd+freezeMargin)
 		}
+		// Until the bitrate allows the keyframes, the last picture lasts longer, and one that returns keeps its references.
+		allowedAt := start
 		for _, t := range p.videos {
-			t.startFreeze(start)
+			allowedAt = max(allowedAt, p.findKeyframeTime(t))
+		}
+		for _, t := range p.videos {
+			if allowedAt <= max(start, p.timeline.getOppositePosition(Video)-freezeMargin) {
+				t.startFreeze(allowedAt)
+			}
 		}
 	}
 	for _, t := range p.videos {
 		for t.frozen != nil && t.frozen.next < p.timeline.getOppositePosition(Video)-freezeMargin {
+			if t.frozen.frameIndex >= frozenFrameCount && p.findKeyframeTime(t) <= max(t.frozen.next, p.planner.start) {
+				t.frozen.frameIndex = 0
+			}
 			p.queuePicture(t, t.buildFrozenFrame())
 		}
 	}
@@ -61,10 +71,10 @@ func (p *Packager) freezeVideo() {
 // startFreeze does nothing if the last keyframe cannot be continued; fillVideo then supplies black frames.
 func (t *track) startFreeze(start time.Duration) {
 	keyframe := t.keyframe
-	t.keyframe.Data = nil
-	if keyframe.Data == nil || t.layoutConfig == nil { // it is examined only once
+	if keyframe.Data == nil || t.layoutConfig == nil {
 		return
 	}
+	t.keyframe.Data = nil // it is examined only once
 	if encoder := newSkipEncoder(&keyframe); encoder != nil && encoder.encodePicture(1) != nil {
 		t.keyframe, t.frozen, t.frameConfig, t.acceptsSlices = keyframe, &frozenSource{encoder: encoder, next: start}, nil, false
 	}
@@ -110,12 +120,12 @@ func (t *track) buildFrozenFrame() *Sample {
 	if source.frameIndex > 0 {
 		frame.Keyframe, frame.Data = false, source.encoder.encodePicture(source.frameIndex)
 	}
-	frame.DecodeTime, frame.Duration = source.next, 0
+	frame.DecodeTime, frame.Duration, frame.isRepeated = source.next, 0, frame.Keyframe
 	if frame.CompositionOffset > freezeTimeout { // it was reordered across a pause
 		frame.CompositionOffset = 0
 	}
 	frame.CompositionOffset = max(frame.CompositionOffset, t.latestPresentation+time.Millisecond-frame.DecodeTime)
 	t.horizon, t.clock.last = frame.DecodeTime, max(t.clock.last, frame.DecodeTime)
-	source.next, source.frameIndex = source.next+frozenFrameDuration, (source.frameIndex+1)%frozenFrameCount
+	source.next, source.frameIndex = source.next+frozenFrameDuration, source.frameIndex+1
 	return &frame
 }

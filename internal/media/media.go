@@ -88,6 +88,8 @@ type Sample struct {
 	ArrivalTime time.Duration
 	Keyframe    bool
 	Data        []byte // length-prefixed NAL units or a raw AAC frame; never modified after it is returned
+
+	isRepeated bool // see Chunk.RepeatedSizes
 }
 
 // Source is an encoder's output, roughly in decode order across tracks.

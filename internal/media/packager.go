@@ -15,6 +15,7 @@ const (
 	maxAudioFrameSize    = 64 << 10 // AAC allows 768 bytes for each channel
 	// renditionTolerance is how far apart the renditions' timestamps of one picture may be.
 	renditionTolerance = 50 * time.Millisecond
+	sampleOverhead     = 16 // bytes in a fragment, at most
 	noTime             = time.Duration(math.MaxInt64)
 )
 
@@ -23,11 +24,13 @@ type Chunk struct {
 	segment.Chunk
 	Layout    *Layout       // changes only at Offset 0
 	StartTime time.Duration // on the decode timeline, which starts at 0 and has no gaps
+	// RepeatedSizes has, for each rendition of the input, the bytes of the pictures that are sent again. It is nil if there are none.
+	RepeatedSizes []int
 
 	context *chunkContext // nil unless Packager.OnPicture is set
 }
 
-// Packager turns one encoder connection's samples into chunks. Its output depends on the samples alone.
+// Packager turns one encoder connection's samples into chunks. Its output depends only on the samples, GetBurstSize and GetBurstCount.
 // It uses every video track and the first audio track. Every rendition has video and audio: black frames
 // stand in for video that has not started, its last keyframe for video that has stopped, and silence for any audio that is missing.
 type Packager struct {
@@ -37,6 +40,12 @@ type Packager struct {
 	// its packaged times. It is called as early as possible, and before the picture's chunk is returned.
 	OnPicture     func(Sample)
 	reportedUntil time.Duration
+	// GetBurstSize, if set, returns the bytes that one chunk may have in the rendition at an index of the latest Layout.
+	// That is burstDuration of its bitrate, or 0 if that is unknown. It bounds the pictures that are repeated.
+	GetBurstSize func(renditionIndex int) int
+	// GetBurstCount must be set with GetBurstSize. It returns by how many bursts, up to MaxBurstCount, a group of
+	// pictures that is sent again may put a rendition ahead of its bitrate.
+	GetBurstCount func() int
 
 	timeline timeline
 	tracks   []*track // audio, then videos
@@ -176,12 +185,13 @@ func (p *Packager) addVideo(t *track, sample Sample) error {
 			// A sample has one timestamp, so its later pictures are taken to follow at the frame rate.
 			piece.DecodeTime += time.Duration(pictureCount) * t.clock.interval
 			pictureCount++
-			err = p.addPicture(t, &piece.Sample)
+			err = p.addPicture(t, &piece.Sample, piece.isConsecutive)
 		case t.acceptsSlices && len(t.queue) > 0:
 			// A picture stays queued until the next gives its duration, so waiting for its slices adds no delay.
 			last := &t.queue[len(t.queue)-1]
 			t.isSliced, last.Data = true, append(last.Data, piece.Data...)
 			p.queuedSize += len(piece.Data)
+			t.group.extendPicture(last.Data)
 			if last.Keyframe {
 				t.keyframe.Data = last.Data
 			}
@@ -190,12 +200,17 @@ func (p *Packager) addVideo(t *track, sample Sample) error {
 	return err
 }
 
-func (p *Packager) addPicture(t *track, sample *Sample) (err error) {
+func (p *Packager) addPicture(t *track, sample *Sample, isConsecutive bool) (err error) {
 	t.shortenReordering(sample)
 	shift := t.clock.shift
 	p.timeline.retime(&t.clock, sample)
 	t.removePause(shift - t.clock.shift)
 	t.applyDecodeLead(sample)
+	// A picture that is only late has a timestamp from before the repeats, unless the timeline has moved it.
+	followsStill := t.frozen != nil && t.clock.shift == shift && t.clock.stamped > t.horizon
+	if followsStill && isConsecutive && !sample.Keyframe && sample.Config.IsEqual(t.inputConfig) {
+		p.restoreReferences(t, sample)
+	}
 	if t.acceptsSlices, err = t.applyConfig(sample); err != nil {
 		return err
 	}
@@ -211,8 +226,10 @@ func (p *Packager) addPicture(t *track, sample *Sample) (err error) {
 		if sample.Keyframe {
 			t.keyframe = *sample
 		}
+		t.group.addPicture(sample)
 		p.queuePicture(t, sample)
 	} else if t.frozen != nil {
+		t.group.discardPictures()
 		return nil
 	} else if len(t.queue) == 0 {
 		t.hasDropped = true
@@ -324,6 +341,9 @@ func (p *Packager) findBoundary() (end time.Duration, cut bool) {
 			}
 		}
 	}
+	if limit := p.limitRepeatedChunk(end); limit < end {
+		return limit, false
+	}
 	return end, cut
 }
 
@@ -384,6 +404,8 @@ func (p *Packager) buildChunk(end time.Duration, cut bool) Chunk {
 	for index := range p.layout.tracks {
 		chunk.Parts = append(chunk.Parts, p.buildPart(index, &chunk))
 	}
+	chunk.RepeatedSizes = p.sumRepeatedSizes()
+	p.chargeChunk(&chunk)
 	if chunk.Offset == 0 {
 		p.SequenceNumber++
 	}
@@ -392,7 +414,7 @@ func (p *Packager) buildChunk(end time.Duration, cut bool) Chunk {
 }
 
 func (p *Packager) buildPart(renditionIndex int, chunk *Chunk) []byte {
-	const fixedOverhead, sampleOverhead = 256, 16
+	const fixedOverhead = 256
 	init, size := p.layout.inits[renditionIndex], fixedOverhead
 	var runs [][]Sample
 	for _, t := range p.layout.tracks[renditionIndex] {

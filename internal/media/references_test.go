@@ -25,21 +25,37 @@ func insertStillPicture(start, length time.Duration) (input, pictures []media.Sa
 	return interleaveTracks(pictures, audio), pictures
 }
 
-// A second copy of the group would be charged to the encoder's burst allowance, wire.IngestBurst.
-func TestGroupIsNotSentAgainAfterAStillPicture(t *testing.T) {
+func TestPicturesAfterAStillPictureAreStoredAndDecodable(t *testing.T) {
 	for start := 4 * time.Second; start < 5200*time.Millisecond; start += 110 * time.Millisecond {
 		for _, length := range []time.Duration{1300 * time.Millisecond, 3200 * time.Millisecond, 5500 * time.Millisecond} {
 			input, pictures := insertStillPicture(start, length)
 			video := readTrack(t, packageSamples(t, input), 0, media.Video)
-			for _, picture := range video {
-				if !picture.Keyframe && picture.DecodeTime > start && picture.Duration < time.Millisecond {
-					t.Fatalf("still picture of %v at %v: the picture at %v lasts %v, expected no repeated group", length, start, picture.DecodeTime, picture.Duration)
+			// Each picture must follow all those that precede it in its group, and nothing else.
+			firstReturned := slices.IndexFunc(pictures, func(picture media.Sample) bool { return picture.DecodeTime >= start })
+			groupStart := firstReturned
+			for !pictures[groupStart].Keyframe {
+				groupStart--
+			}
+			for index := groupStart; index < len(pictures); index++ {
+				actual, expected := video[len(video)-len(pictures)+index], pictures[index]
+				if !isSameFrame(actual.Data, expected) || index >= firstReturned && (actual.DecodeTime-expected.DecodeTime).Abs() > time.Millisecond {
+					t.Fatalf("still picture of %v at %v: the picture at %v is not the input's of %v", length, start, actual.DecodeTime, expected.DecodeTime)
 				}
 			}
-			if !isSameFrame(video[len(video)-1].Data, pictures[len(pictures)-1]) {
-				t.Fatalf("still picture of %v at %v: the last picture is not the input's", length, start)
-			}
 		}
+	}
+}
+
+func TestGroupAboveTheBurstCountIsNotSentAgain(t *testing.T) {
+	input, _ := insertStillPicture(4500*time.Millisecond, 3200*time.Millisecond)
+	packager := media.Packager{GetBurstSize: func(int) int { return 1 << 20 }, GetBurstCount: func() int { return 0 }}
+	for _, sample := range input {
+		if _, err := packager.Add(sample); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if packager.CountDroppedFrames()[media.Video] == 0 {
+		t.Error("no picture is dropped, expected those up to the next keyframe")
 	}
 }
 
@@ -53,5 +69,16 @@ func TestGroupIsNotSentAgainForAPictureThatIsOnlyLate(t *testing.T) {
 	video := readTrack(t, packageSamples(t, input), 0, media.Video)
 	if slices.ContainsFunc(video, func(picture media.Sample) bool { return picture.Keyframe && picture.Duration < time.Millisecond }) {
 		t.Error("a group of pictures is sent again, expected video to return at its next keyframe")
+	}
+}
+
+func TestVideoThatStopsInItsFirstGroupIsContinued(t *testing.T) {
+	for start := 10 * time.Millisecond; start < 1100*time.Millisecond; start += 33 * time.Millisecond {
+		input, _ := insertStillPicture(start, time.Hour)
+		video := readTrack(t, packageSamples(t, input), 0, media.Video)
+		longest := slices.MaxFunc(video, func(a, b media.Sample) int { return int(a.Duration - b.Duration) })
+		if last := video[len(video)-1]; last.DecodeTime < 11*time.Second || longest.Duration > 2500*time.Millisecond {
+			t.Errorf("video that stops at %v has pictures until %v, of up to %v; expected 11 s and 2.5 s", start, last.DecodeTime, longest.Duration)
+		}
 	}
 }

@@ -62,8 +62,10 @@ func (p *Packager) setOrigin(videoStart time.Duration) {
 	case len(audio.queue) == 0:
 		p.grid.startRun(cmp.Or(audio.inputConfig, defaultAudioConfig), p.origin)
 		p.fillAudio(p.origin + minFrameInterval)
-	case audio.queue[0].DecodeTime-videoStart > audioGapTolerance && videoStart != noTime:
+	case audio.queue[0].DecodeTime > videoStart:
+		// After a discontinuity, Chromium drops the first group of pictures if it detects the jump at later audio.
 		audio.queue = append(buildLeadingSilence(videoStart, &audio.queue[0]), audio.queue...)
+		p.origin = audio.queue[0].DecodeTime
 	default:
 		p.origin = min(videoStart, audio.queue[0].DecodeTime)
 	}

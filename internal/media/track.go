@@ -39,6 +39,8 @@ type track struct {
 	isSliced      bool // some picture was spread over several samples
 
 	keyframe           Sample        // the latest that was queued
+	group              pictureGroup  // from that keyframe on
+	excessSize         float64       // bytes by which its rendition's chunks are ahead of their bitrate
 	latestPresentation time.Duration // of the queued pictures, except any that is shown only after a pause
 	pauseEnd           time.Duration // presentation time of the latest such picture, if its source states no durations
 	isReturning        bool          // the pictures after a freeze still have decode times from before it

@@ -3,7 +3,10 @@ package origin_test
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"log/slog"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -110,6 +113,20 @@ func TestRecordThatNeitherHallCanReadStaysUnknown(t *testing.T) {
 	waitUntil(t, "the backup has supplied the segment", func() bool { return a.hasSegments("shop", 1, 3) && !a.hasFault(topology.FaultRecordsLost) })
 }
 
+func TestLostRecordIsNotReportedAsRepairable(t *testing.T) {
+	shard := newShard(t)
+	a := shard.startHall("a", storetest.NewDisk())
+	storeInHalls("shop", 0, 1, a)
+	payload := makeSet("shop", 1, 0)[1].Payload
+	a.disk.ModifyFiles(func(_ string, data []byte) []byte { return bytes.Replace(data, payload, make([]byte, len(payload)), 1) })
+	b := shard.startHall("b", storetest.NewDisk())
+	b.waitUntilCaughtUp()
+	broadcast := b.dialIngest().open("shop", 1, wire.OpenAccepted, setResume)
+	if missing := broadcast.requireMissing(0, 1); missing.Repairable {
+		t.Errorf("received %+v for a record that neither hall can read", missing)
+	}
+}
+
 func TestOnlyTheSameBytesFillALostIndex(t *testing.T) {
 	shard := newShard(t)
 	a := shard.startHall("a", storetest.NewDisk())
@@ -147,6 +164,34 @@ func TestReplacedDisksKeepWhatHasExpired(t *testing.T) {
 			t.Errorf("hall %s answers %v for epoch 2", hall.name, answers)
 		}
 		hall.dialIngest().open("shop", 1, wire.OpenSuperseded)
+	}
+}
+
+func TestDamagedRecordThatThePeerHasExpiredIsGone(t *testing.T) {
+	shard, records := newShard(t), makeBroadcastRecords(1, 2)
+	b := shard.startHall("b", writeLogFile(t, storetest.NewDisk(), records...), func(options *origin.Options) { options.Store.RetainFor = time.Nanosecond })
+	waitUntil(t, "the segments have expired", func() bool { return b.readAvailability("shop", 1, 1)[0] == history.Gone })
+	disk := writeLogFile(t, storetest.NewDisk(), records...)
+	damageSegment := func(index uint32) {
+		payload := makeSet("shop", 1, index)[1].Payload
+		disk.ModifyFiles(func(_ string, data []byte) []byte { return bytes.Replace(data, payload, make([]byte, len(payload)), 1) })
+	}
+	damageSegment(0)
+	disk.ModifyFiles(func(name string, data []byte) []byte { // so that the start finds the damage
+		if strings.HasSuffix(name, ".index") {
+			return nil
+		}
+		return data
+	})
+	a := shard.startHall("a", disk)
+	a.waitUntilCaughtUp()
+	requireAnswers(t, a, "shop", history.Gone, history.Present)
+	damageSegment(1)
+	waitUntil(t, "a read has found the damage", func() bool { return a.readAvailability("shop", 1, 2)[1] == history.Gone })
+	b = b.replaceDisk()
+	requireAnswers(t, b, "shop", history.Gone, history.Gone)
+	if a.hasFault(topology.FaultRecordsLost) || b.hasFault(topology.FaultRecordsLost) {
+		t.Error("a hall reports lost records")
 	}
 }
 
@@ -222,6 +267,64 @@ func TestRefillReplacesOtherBytesUnderAnAcknowledgedIndex(t *testing.T) {
 		hall.waitUntilCaughtUp()
 		hall.requireSegments("shop", 1, 3)
 	}
+}
+
+func TestRefillReplacesOtherBytesWithTheSameChecksum(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		t.Run(fmt.Sprint("restarted=", isRestarted), func(t *testing.T) {
+			shard := newShard(t)
+			a := shard.startHall("a", storetest.NewDisk())
+			broadcast := a.dialIngest().open("shop", 1, wire.OpenAccepted)
+			broadcast.sendSet(makeOtherSet(2), wire.ChunkPrefix{})
+			receiveMessage[wire.Stored](broadcast.testLink)
+			if isRestarted {
+				a = shard.startHall("a", a.cutPower())
+			}
+			b := shard.startHall("b", writeVerifiedDisk(t, history.EncodeSegment("shop", makeOtherSet(1))))
+			for _, hall := range []*testHall{a, b} {
+				hall.waitUntilCaughtUp()
+				hall.requireFirstSet(makeOtherSet(1))
+			}
+		})
+	}
+}
+
+func TestResendDoesNotReplaceADamagedRecordThatThePeerHas(t *testing.T) {
+	shard, acknowledged := newShard(t), history.EncodeSegment("shop", makeOtherSet(1))
+	disk := writeVerifiedDisk(t, acknowledged)
+	a, b := shard.startHall("a", disk), shard.startHall("b", writeVerifiedDisk(t, acknowledged))
+	a.waitUntilCaughtUp()
+	peerDisk := b.cutPower()
+	disk.ModifyFiles(func(_ string, data []byte) []byte {
+		return bytes.Replace(data, acknowledged.Parts[1], make([]byte, len(acknowledged.Parts[1])), 1)
+	})
+	requireAnswers(t, a, "shop", history.Unknown)
+	broadcast := a.dialIngest().open("shop", 1, wire.OpenAccepted, setResume)
+	broadcast.sendSet(makeOtherSet(2), wire.ChunkPrefix{})
+	broadcast.storeSegments(1, 2)
+	shard.startHall("b", peerDisk)
+	a.waitUntilCaughtUp()
+	a.requireFirstSet(makeOtherSet(1))
+}
+
+// writeVerifiedDisk returns the disk of a hall that had caught up when it stored record.
+func writeVerifiedDisk(t *testing.T, record *store.Record) *storetest.Disk {
+	disk := storetest.NewDisk()
+	opened, err := store.Open(disk, store.Options{}, slog.New(slog.DiscardHandler))
+	requireNoError(t, err)
+	requireNoError(t, errors.Join(opened.MarkVerified(), opened.Append(record, func(error) {}), opened.Close()))
+	return disk
+}
+
+// requireFirstSet checks segment 1.0 of "shop".
+func (h *testHall) requireFirstSet(expected segment.Set) {
+	t, sequence := h.shard.t, segment.NewSequence(1, 0)
+	requireNoError(t, h.dialHistory().ReadSegments(t.Context(), "shop", sequence, sequence, history.AllRenditions, func(result history.Result) error {
+		if !reflect.DeepEqual(result.Set, expected) {
+			t.Errorf("hall %s answers %v, without the acknowledged bytes", h.name, result.Availability)
+		}
+		return nil
+	}))
 }
 
 func TestRefillingHallRefusesBytesThatDifferFromThePeers(t *testing.T) {

@@ -111,7 +111,7 @@ func Open(options Options) (*Origin, error) {
 	}
 	o := &Origin{
 		node: options.Node, keys: options.Keys, logger: options.Logger, store: opened, pacer: history.NewPacer(), readResources: options.ReadResources,
-		changes: changes, recentReader: repair.NewRecentReader(),
+		changes: changes, recentReader: repair.NewRecentReader(opened),
 		budget:      repair.NewBudget(options.Node.IngressRate, time.Now()),
 		egress:      budget.NewLimiter(EgressShare * options.Node.EgressRate),
 		readBatcher: readBatcher{conns: map[*link.Conn]struct{}{}},
@@ -163,12 +163,15 @@ func (o *Origin) Serve(ctx context.Context, listener net.Listener, directory Dir
 	historyOptions.Bulk, historyOptions.Timeout, historyOptions.HeartbeatInterval = true, history.LinkTimeout, history.LinkHeartbeatInterval
 	historyServer := &history.Server{
 		Keys:  o.keys,
-		Store: o.store, Changes: o.changes, Pacer: o.pacer, HasCaughtUp: o.repairer.HasCaughtUp, GetStatus: o.getHistoryStatus,
-		MayLackRecords: o.peerLag.mayLackRecords.Load, GetView: o.directory.GetView,
+		Store: o.store, Changes: o.changes, Pacer: o.pacer, HasCaughtUp: o.hasCaughtUp, GetStatus: o.getHistoryStatus,
+		MayLackRecords: o.peerLag.mayLackRecords.Load, GetView: o.directory.GetView, GetComparedPeerID: o.repairer.GetComparedPeerID,
 		GetCheckpoint: o.checkpoints.Get, WaitForDeletions: o.checkpoints.waitForDeletions,
 	}
 	serveHistory := func(class history.Class) func(*link.Conn) {
 		return func(conn *link.Conn) {
+			if class == history.ClassRepair {
+				o.observeRepairClient(conn.PeerID)
+			}
 			if !o.refusesReader(conn) {
 				historyServer.Serve(conn, class)
 			}

@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/link"
@@ -15,19 +16,34 @@ const cachedViewTimeout = 8 * time.Second
 type peerTrust struct {
 	startedAt   time.Time
 	isOpen      chan struct{} // closed once it may
-	isConfirmed bool          // the directory has sent a view
+	isConfirmed atomic.Bool   // the directory has sent a view
+	// hasOtherPeer: an origin that the cached view does not name as the peer has asked for repair.
+	hasOtherPeer atomic.Bool
 }
 
 // updatePeerTrust runs on the control loop.
 func (o *Origin) updatePeerTrust(now time.Time) {
 	trust, source := &o.peerTrust, o.checkpoints.source
-	if !trust.isConfirmed && (source == nil || source.IsActivated()) {
-		trust.isConfirmed = true
+	if !trust.isConfirmed.Load() && (source == nil || source.IsActivated()) {
 		o.repairer.ForgetOtherPeers(o.findPeer().ID)
+		trust.isConfirmed.Store(true)
 	}
-	if !o.trustsPeers() && (trust.isConfirmed || now.Sub(trust.startedAt) >= cachedViewTimeout) {
+	if !o.trustsPeers() && (trust.isConfirmed.Load() || now.Sub(trust.startedAt) >= cachedViewTimeout && !trust.hasOtherPeer.Load()) {
 		close(trust.isOpen)
 	}
+}
+
+// observeRepairClient takes the ID of an origin whose view names this one as its peer.
+func (o *Origin) observeRepairClient(peerID string) {
+	if cachedID := o.findPeer().ID; !o.trustsPeers() && cachedID != "" && cachedID != peerID {
+		o.peerTrust.hasOtherPeer.Store(true)
+	}
+}
+
+// hasCaughtUp is repair.Repairer.HasCaughtUp for readers. A comparison with the peer of a cached view proves no absence,
+// since the directory may have replaced that peer.
+func (o *Origin) hasCaughtUp() bool {
+	return o.peerTrust.isConfirmed.Load() && o.repairer.HasCaughtUp()
 }
 
 func (o *Origin) trustsPeers() bool {

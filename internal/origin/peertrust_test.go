@@ -23,3 +23,25 @@ func TestOriginsAreRefusedUntilTheCachedViewTimesOut(t *testing.T) {
 		}
 	}
 }
+
+type cachedDirectory struct {
+	Directory
+	view *topology.View
+}
+
+func (d cachedDirectory) GetView() *topology.View { return d.view }
+
+func TestCachedViewIsNotTrustedOnceAnotherPeerHasConnected(t *testing.T) {
+	start := time.Unix(0, 0)
+	view := &topology.View{ShardCount: 1, Nodes: map[string]*topology.Node{"cached": {ID: "cached", Role: topology.RoleOrigin, Hall: "b"}}}
+	for _, clientID := range []string{"cached", "replacement"} {
+		o := &Origin{
+			node: topology.Node{Hall: "a"}, directory: cachedDirectory{view: view},
+			checkpoints: &checkpointDriver{source: unreachableDirectory{}}, peerTrust: peerTrust{startedAt: start, isOpen: make(chan struct{})},
+		}
+		o.observeRepairClient(clientID)
+		if o.updatePeerTrust(start.Add(time.Hour)); o.trustsPeers() != (clientID == "cached") {
+			t.Errorf("after a connection from %q, the cached view is trusted: %t", clientID, o.trustsPeers())
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"path/filepath"
 	"time"
 
 	"github.com/vokalo-live/vokalo/client"
@@ -22,9 +23,13 @@ const encoderHeapGrowth = 2 << 20
 // encoder that reconnects every second throughout the default stop window and client.DefaultAckTimeout.
 const maxStreamEncoderCount = 256
 
+// spoolDirectoryName, in the data directory, holds the segments of encoders that no hall has yet.
+const spoolDirectoryName = "backlog.v1"
+
 // serveEncoders takes stock encoders until ctx ends, and publishes them through
 // this relay's own gateway. They cannot be handed off, so only owned relays take them.
-func (r *relay) serveEncoders(ctx context.Context, settings config.Relay, mux *http.ServeMux, metrics *encoder.Metrics) error {
+func (r *relay) serveEncoders(ctx context.Context, node config.Node, mux *http.ServeMux, metrics *encoder.Metrics) error {
+	settings := node.Relay
 	gateway := encoder.NewLocalListener()
 	localServer := &http.Server{Handler: mux}
 	context.AfterFunc(ctx, func() { localServer.Close() })
@@ -37,9 +42,14 @@ func (r *relay) serveEncoders(ctx context.Context, settings config.Relay, mux *h
 			}
 			return r.admitEncoder(stream)
 		},
-		StopWindow: settings.StopWindow, Logger: r.logger, Metrics: metrics, Ladders: r.ladders,
+		IsDirectoryReachable: func() bool { return r.directory.HasRecentAnswer(time.Now()) },
+		StopWindow:           settings.StopWindow, Logger: r.logger, Metrics: metrics, Ladders: r.ladders,
 	}
 	r.encoders = adapter
+	adapter.StartSpool(ctx, filepath.Join(node.DataDirectory, spoolDirectoryName), func(stream string) func() {
+		entry := r.Admission.OpenBacklog(time.Now(), stream)
+		return func() { r.Admission.Release(entry) }
+	})
 	mux.Handle("POST "+encoder.PostPath, adapter)
 	mux.Handle("PUT "+encoder.PostPath, adapter)
 	for _, endpoint := range []struct {

@@ -79,6 +79,7 @@ func (r *relay) makeHeartbeat(includeStreams bool) topology.Report {
 	report, now := r.GetReport(includeStreams), time.Now()
 	report.WallTime, report.Faults, report.Events = now.UnixMilli(), r.listFaults(now), r.events.TakeEvents()
 	r.reportLadders(&report)
+	report.RecentEnds = r.gateway.ListRecentEnds(now)
 	if includeStreams {
 		report.Streams = r.gateway.AddIngests(now, report.Streams)
 	} else {

@@ -91,7 +91,7 @@ func Run(ctx context.Context, node config.Node, logger *slog.Logger, registerer 
 	defer r.public.Close()
 	r.startLadders(serving, node.Relay)
 	r.registerMonitoring(registerer)
-	if err := r.serveEncoders(serving, node.Relay, mux, encoder.NewMetrics(registerer)); err != nil {
+	if err := r.serveEncoders(serving, node, mux, encoder.NewMetrics(registerer)); err != nil {
 		return err
 	}
 
@@ -152,9 +152,10 @@ func start(ctx context.Context, node config.Node, keys *auth.Keys, logger *slog.
 	r.Relay = wiring.New(wiring.Options{
 		Drivers: drivers, Self: self, Keys: keys, Directory: r.directory, Now: time.Now, Seed: rand.Uint64(),
 		CDNSecret:            node.Relay.CDNSecret,
-		FetchStatus:          hls.FetchStatus,
+		FetchStatus:          func(address string) int { return hls.FetchStatus(address, keys.NewPublicClientConfig) },
 		SpareConnectionCount: int(spareDescriptorShare * resource.GetDescriptorLimit()),
 		Logger:               logger, Sessions: &r.sessions, Registerer: registerer,
 	})
+	r.HLS.RestoreUpgradeTime(r.directory.LoadUpgradeTime())
 	return r, nil
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -32,7 +33,8 @@ const (
 type Siblings struct {
 	Count int
 	Cores float64 // that they use together
-	// LowPriorityCores are used by processes on the same cores that are no siblings, and have a higher parseNiceness.
+	// LowPriorityCores are used by processes on the same cores that are no siblings, and have a higher parseNiceness
+	// or a lower cgroup weight.
 	LowPriorityCores float64
 }
 
@@ -41,6 +43,7 @@ type SiblingMeter struct {
 	latest atomic.Pointer[Siblings]
 
 	root, subcommand string
+	cgroupRoot       string // to which the mount points in root are relative
 	ownID            int
 	getCPUTime       func(processID int) (time.Duration, bool)
 	processes        map[int]*hostProcess // by process ID
@@ -50,14 +53,15 @@ type SiblingMeter struct {
 type hostProcess struct {
 	inspectedCount int
 	runsSubcommand bool
-	coreList       string // empty unless runsSubcommand, or its parseNiceness was positive
+	coreList       string   // empty unless runsSubcommand, or its parseNiceness was positive, or it was in another cgroup
+	cgroups        []string // see findCgroupDirectories
 	cpuTime        time.Duration
 }
 
 // StartSiblingMeter measures the processes whose first argument is subcommand, until ctx ends. It finds none without
 // Linux's /proc, or outside its own PID namespace.
 func StartSiblingMeter(ctx context.Context, subcommand string) *SiblingMeter {
-	m := &SiblingMeter{root: "/proc", subcommand: subcommand, ownID: os.Getpid(), getCPUTime: GetProcessCPUTime}
+	m := &SiblingMeter{root: "/proc", cgroupRoot: "/", subcommand: subcommand, ownID: os.Getpid(), getCPUTime: GetProcessCPUTime}
 	m.latest.Store(&Siblings{})
 	go func() {
 		for {
@@ -92,7 +96,7 @@ func (m *SiblingMeter) measure(now time.Time) {
 				if process.runsSubcommand {
 					siblings.Count++
 					siblings.Cores += cores
-				} else if cores > 0 && m.readNiceness(processID) > ownNiceness {
+				} else if cores > 0 && (m.readNiceness(processID) > ownNiceness || hasLowerWeight(m.cgroupRoot, process.cgroups, own.cgroups)) {
 					siblings.LowPriorityCores += cores
 				}
 				process.cpuTime = cpuTime
@@ -104,8 +108,13 @@ func (m *SiblingMeter) measure(now time.Time) {
 }
 
 func (m *SiblingMeter) readNiceness(processID int) float64 {
-	stat, _ := os.ReadFile(filepath.Join(m.root, strconv.Itoa(processID), "stat"))
-	return parseNiceness(string(stat))
+	return parseNiceness(m.readProcessFile(processID, "stat"))
+}
+
+// readProcessFile returns "" if the process has ended.
+func (m *SiblingMeter) readProcessFile(processID int, name string) string {
+	content, _ := os.ReadFile(filepath.Join(m.root, strconv.Itoa(processID), name))
+	return string(content)
 }
 
 func (m *SiblingMeter) listProcesses() {
@@ -116,6 +125,11 @@ func (m *SiblingMeter) listProcesses() {
 	defer directory.Close()
 	names, _ := directory.Readdirnames(-1)
 	processes := make(map[int]*hostProcess, len(names))
+	mounts := m.readProcessFile(m.ownID, "mountinfo")
+	findCgroups := func(processID int) []string {
+		return findCgroupDirectories(m.readProcessFile(processID, "cgroup"), mounts, "cpu")
+	}
+	ownCgroups := findCgroups(m.ownID)
 	for _, name := range names {
 		processID, err := strconv.Atoi(name)
 		if err != nil {
@@ -129,12 +143,14 @@ func (m *SiblingMeter) listProcesses() {
 			continue
 		}
 		process.inspectedCount++
-		commandLine, _ := os.ReadFile(filepath.Join(m.root, name, "cmdline"))
-		_, arguments, _ := strings.Cut(string(commandLine), "\x00")
-		if process.runsSubcommand = strings.HasPrefix(arguments, m.subcommand+"\x00"); process.runsSubcommand || m.readNiceness(processID) > 0 {
-			status, _ := os.ReadFile(filepath.Join(m.root, name, "status"))
-			process.coreList = findCoreList(string(status))
+		_, arguments, _ := strings.Cut(m.readProcessFile(processID, "cmdline"), "\x00")
+		process.runsSubcommand, process.cgroups = strings.HasPrefix(arguments, m.subcommand+"\x00"), findCgroups(processID)
+		if process.runsSubcommand || m.readNiceness(processID) > 0 || !slices.Equal(process.cgroups, ownCgroups) {
+			process.coreList = findCoreList(m.readProcessFile(processID, "status"))
 		}
+	}
+	if own := processes[m.ownID]; own != nil {
+		own.cgroups = ownCgroups
 	}
 	m.processes = processes
 }

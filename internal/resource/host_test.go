@@ -102,3 +102,36 @@ func TestLowPriorityProcessesOnTheSameCoresAreMeasured(t *testing.T) {
 		t.Errorf("siblings = %+v, expected %+v", siblings, expected)
 	}
 }
+
+func TestProcessesOfALowCgroupWeightAreMeasured(t *testing.T) {
+	const version1, version2 = "1 0 0:1 / /cgroup rw - cgroup cgroup rw,cpu\n", "1 0 0:1 / /cgroup rw - cgroup2 cgroup2 rw\n"
+	for _, test := range []struct {
+		mounts, ownGroup, otherGroup, file, value string
+		expectedCores                             float64
+	}{
+		{version2, "0::/system/relay", "0::/batch/job", "batch/cpu.weight", "1", 0.25},
+		{version2, "0::/system/relay", "0::/batch/job", "batch/cpu.idle", "1", 0.25},
+		{version2, "0::/system/relay", "0::/system/job", "system/relay/cpu.weight", "1000", 0.25},
+		{version2, "0::/system/relay", "0::/system/job", "system/job/cpu.weight", "80", 0},
+		{version2, "0::/system/relay", "0::/system/job", "system/cpu.weight", "1", 0},
+		{version2, "0::/system/relay", "0::/batch/job", "batch/job/cpu.weight", "1", 0},
+		{version1, "1:cpu:/", "1:cpu:/batch", "batch/cpu.shares", "2", 0.25},
+		{version1, "1:cpu:/", "1:cpu:/batch", "batch/cpu.shares", "1024", 0},
+	} {
+		const ownCores = "Cpus_allowed_list:\t0-1\n"
+		root, elapsed := t.TempDir(), time.Duration(0)
+		writeFiles(t, root, map[string]string{
+			"1/status": ownCores, "1/cgroup": test.ownGroup, "1/cmdline": "vokalo\x00relay\x00", "1/mountinfo": test.mounts,
+			"2/status": ownCores, "2/cgroup": test.otherGroup, "cgroup/" + test.file: test.value,
+		})
+		meter := SiblingMeter{root: root, cgroupRoot: root, subcommand: "relay", ownID: 1, getCPUTime: func(int) (time.Duration, bool) {
+			return time.Hour + elapsed/4, true
+		}}
+		for ; elapsed <= time.Second; elapsed += time.Second {
+			meter.measure(time.Unix(1000, 0).Add(elapsed))
+		}
+		if cores := meter.GetSiblings().LowPriorityCores; cores != test.expectedCores {
+			t.Errorf("%+v: LowPriorityCores = %g", test, cores)
+		}
+	}
+}

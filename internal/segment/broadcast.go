@@ -106,3 +106,9 @@ func validateIdentifier(kind, value string) error {
 	}
 	return nil
 }
+
+// RenditionSet has a bit for each index of a rendition.
+type RenditionSet uint32
+
+// Has reports whether the set has the rendition at index.
+func (s RenditionSet) Has(index int) bool { return s>>index&1 != 0 }

@@ -51,6 +51,9 @@ type CDNHint struct {
 	HasOutdatedRelay bool `json:"outdated_relay,omitempty"`
 	// HasSharedTimeline: every owned relay reports CDNReport.HasSharedTimeline.
 	HasSharedTimeline bool `json:"shared_timeline,omitempty"`
+	// NominalFillerUntil, in Unix milliseconds, is shortly after the leader last heard an owned relay of release 547cd82, or 0.
+	// At a CDN, filler after a segment that was captured before then lasts 1 s, as at such a relay.
+	NominalFillerUntil int64 `json:"nominal_filler_until,omitempty"`
 	// Copies is nil unless every owned relay reports CDNReport.Copies.
 	Copies *CDNCopies `json:"copies,omitempty"`
 }

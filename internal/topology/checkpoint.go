@@ -73,11 +73,17 @@ type Checkpoint struct {
 	EarlierRevokedIssueTimes map[string]int64 `json:"earlier_revoked_issue_times,omitempty"`
 	// OperatorDrains has the IDs of the relays that drain by an operator's order.
 	OperatorDrains []string `json:"operator_drains,omitempty"`
+	// EnrolledKeys has, by ID, the public key on which each cloud instance has spent its launch token.
+	EnrolledKeys map[string][]byte `json:"enrolled_keys,omitempty"`
+	// InheritedFieldsVersion, without HasVersion3Fields, is the version from which Merge has taken those fields, or 0.
+	InheritedFieldsVersion uint64 `json:"inherited_fields_version,omitempty"`
 	// OmittedDeletions are the versions whose deletions may be absent.
 	OmittedDeletions VersionSpan `json:"omitted_deletions,omitzero"`
 	// WaivedVersion is set only by origins. The deletions up to it may be absent too, but both halls started without a
 	// checkpoint after them, and so need them only if an earlier backup is restored.
 	WaivedVersion uint64 `json:"waived_version,omitempty"`
+	// DeletionPage is set only in what the directory sends: Deletions has all of these versions. See ApplyDeletionPage.
+	DeletionPage VersionSpan `json:"deletion_page,omitzero"`
 	// Sales is read only by the directory. It is absent if it has not changed.
 	Sales json.RawMessage `json:"sales,omitempty"`
 	// Events, like Sales, is read only by the directory.
@@ -97,20 +103,76 @@ func (c *Checkpoint) Merge(earlier *Checkpoint) *Checkpoint {
 	merged.Revocations = mergeHighest(earlier.Revocations, c.Revocations, isLater)
 	merged.RevokedIssueTimes = mergeHighest(earlier.RevokedIssueTimes, c.RevokedIssueTimes, isLater)
 	merged.EarlierRevokedIssueTimes = mergeHighest(earlier.EarlierRevokedIssueTimes, c.EarlierRevokedIssueTimes, isLater)
-	for name, issueTime := range c.RevokedIssueTimes {
-		if revokedAt := merged.Revocations[name]; revokedAt == issueTime || revokedAt != 0 && revokedAt == c.EarlierRevokedIssueTimes[name] {
-			merged.Revocations = maps.Clone(merged.Revocations)
-			merged.Revocations[name] = c.Revocations[name]
-		}
+	merged.lowerRevocations(c)
+	if earlier.Version == c.Version && !c.HasVersion3Fields { // a later c may have a revocation that the unlowered one hides
+		merged.lowerRevocations(earlier)
 	}
 	merged.Terminations = mergeHighest(earlier.Terminations, c.Terminations, func(a, b uint32) bool { return a > b })
-	merged.Deletions = mergeHighest(earlier.Deletions, c.Deletions, func(a, b Deletion) bool { return a.Epoch > b.Epoch })
-	merged.OmittedDeletions = earlier.findOmitted(c.OmittedDeletions)
+	merged.Deletions = mergeDeletions(earlier.Deletions, c.Deletions)
+	merged.OmittedDeletions, merged.DeletionPage = earlier.findOmitted(c.OmittedDeletions), VersionSpan{}
 	merged.Events = c.Events.merge(earlier.Events)
+	if version := earlier.getFieldsVersion(); version > c.getFieldsVersion() {
+		merged.OperatorDrains, merged.EnrolledKeys, merged.Events = earlier.OperatorDrains, earlier.EnrolledKeys, earlier.Events.merge(c.Events)
+		merged.InheritedFieldsVersion = version
+	}
 	if merged.Sales == nil {
 		merged.Sales = earlier.Sales
 	}
 	return &merged
+}
+
+// getFieldsVersion returns the version as of which c has the fields of HasVersion3Fields, or 0.
+func (c *Checkpoint) getFieldsVersion() uint64 {
+	if c.HasVersion3Fields {
+		return c.Version
+	}
+	return c.InheritedFieldsVersion
+}
+
+// lowerRevocations replaces the revocations from the future that source has lowered. Only Merge may call it, on its result.
+func (c *Checkpoint) lowerRevocations(source *Checkpoint) {
+	for name, issueTime := range source.RevokedIssueTimes {
+		if revokedAt := c.Revocations[name]; revokedAt == issueTime || revokedAt != 0 && revokedAt == source.EarlierRevokedIssueTimes[name] {
+			c.Revocations = maps.Clone(c.Revocations)
+			c.Revocations[name] = source.Revocations[name]
+		}
+	}
+}
+
+func mergeDeletions(base, changes map[string]Deletion) map[string]Deletion {
+	return mergeHighest(base, changes, func(a, b Deletion) bool { return a.Epoch > b.Epoch })
+}
+
+// GetMissingDeletions returns a span with the omitted and the waived versions. c may be nil.
+func (c *Checkpoint) GetMissingDeletions() VersionSpan {
+	if c == nil {
+		return VersionSpan{}
+	} else if c.WaivedVersion != 0 {
+		return VersionSpan{Until: max(c.WaivedVersion, c.OmittedDeletions.Until)}
+	}
+	return c.OmittedDeletions
+}
+
+// ApplyDeletionPage returns c with the deletions of sent.DeletionPage, or c itself unless that has the latest versions
+// which c omits or has waived. The lineage of c must include sent.
+func (c *Checkpoint) ApplyDeletionPage(sent *Checkpoint) *Checkpoint {
+	lowerVersion := func(version uint64) uint64 {
+		if version <= sent.DeletionPage.Until {
+			return min(version, sent.DeletionPage.After)
+		}
+		return version
+	}
+	omittedUntil, waivedVersion := lowerVersion(c.OmittedDeletions.Until), lowerVersion(c.WaivedVersion)
+	if omittedUntil == c.OmittedDeletions.Until && waivedVersion == c.WaivedVersion {
+		return c
+	}
+	applied := *c
+	applied.Deletions = mergeDeletions(c.Deletions, sent.Deletions)
+	applied.OmittedDeletions.Until, applied.WaivedVersion = omittedUntil, waivedVersion
+	if applied.OmittedDeletions.IsEmpty() {
+		applied.OmittedDeletions = VersionSpan{}
+	}
+	return &applied
 }
 
 // RevokeWaiver returns c as it applies to another disk: WaivedVersion becomes OmittedDeletions, unless that is set.
@@ -127,18 +189,10 @@ func (c *Checkpoint) RevokeWaiver() *Checkpoint {
 // MergeCheckpoints returns the latest of checkpoints with what only the others hold, or nil if all are nil.
 // unrelatedIndex is that of one which the latest does not include, or -1.
 func MergeCheckpoints(checkpoints []*Checkpoint) (latest *Checkpoint, unrelatedIndex int) {
-	var latestComplete *Checkpoint // with HasVersion3Fields
 	for _, checkpoint := range checkpoints {
 		if checkpoint.GetID().Version > latest.GetID().Version {
 			latest = checkpoint.RevokeWaiver()
 		}
-		if checkpoint.GetID().Version > latestComplete.GetID().Version && checkpoint.HasVersion3Fields {
-			latestComplete = checkpoint
-		}
-	}
-	if latestComplete != nil && !latest.HasVersion3Fields { // Merge takes neither of these from an earlier checkpoint
-		latest = new(*latest)
-		latest.OperatorDrains, latest.Events = latestComplete.OperatorDrains, latestComplete.Events
 	}
 	for index, checkpoint := range checkpoints {
 		if checkpoint == nil {
@@ -209,6 +263,9 @@ type CheckpointReport struct {
 	IsMergeable  bool `json:"mergeable,omitempty"` // see Checkpoint
 	// LacksVersion3Fields is never set by an origin that cannot store them; see Checkpoint.
 	LacksVersion3Fields bool `json:"lacks_version3_fields,omitempty"`
+	// AcceptsDeletionPages: the origin asks for what a checkpoint omits, by MissingDeletions. Release 547cd82 does not.
+	AcceptsDeletionPages bool        `json:"accepts_deletion_pages,omitempty"`
+	MissingDeletions     VersionSpan `json:"missing_deletions,omitzero"` // see Checkpoint.GetMissingDeletions
 	// SavedVersion is the latest that is on the disk. An origin of release 547cd82 reports only ErasedVersion.
 	SavedVersion uint64 `json:"saved_version,omitempty"`
 	// ErasedVersion is the latest that is on the disk, and whose deletions have left it. It starts at 0 in every process.

@@ -74,8 +74,16 @@ type Report struct {
 	// ChangedIngests, without Streams, replaces StreamReport.Ingest of the latest Streams where a connection that
 	// accepts cues has opened or closed since. The value is nil for a closed one.
 	ChangedIngests map[string]*IngestReport `json:"changed_ingests,omitempty"`
+	// RecentEnds has, by stream, the end records of the last seconds on a gateway's connections that accept cues.
+	RecentEnds map[string]RecentEnd `json:"recent_ends,omitempty"`
 	// EndedEpochs accompanies an origin's Streams. It has the highest explicitly ended epoch of each stream that is or lately was on air.
 	EndedEpochs map[string]uint32 `json:"ended_epochs,omitempty"`
+}
+
+// RecentEnd is a broadcaster's end of Epoch, Age before the report.
+type RecentEnd struct {
+	Epoch uint32        `json:"epoch"`
+	Age   time.Duration `json:"age"`
 }
 
 // StreamReport is one stream's share of a node.

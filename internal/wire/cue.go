@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/json"
+	"math"
 
 	"github.com/vokalo-live/vokalo/internal/cue"
 )
@@ -29,5 +30,5 @@ func (l *BitrateLimiter) ComputeExcessOver(other *BitrateLimiter) int {
 	for index := range l.renditions {
 		largest = max(largest, l.excess[index]-other.excess[index])
 	}
-	return int(largest)
+	return int(math.Ceil(largest))
 }

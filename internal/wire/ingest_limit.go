@@ -35,17 +35,17 @@ func NewBitrateLimiter(renditions []segment.Rendition) BitrateLimiter {
 	return BitrateLimiter{renditions: renditions}
 }
 
-// Charge accounts for a valid chunk, and returns an error if it exceeds a declared bitrate.
-func (l *BitrateLimiter) Charge(chunk *segment.Chunk) error {
+// Charge accounts for a valid chunk in every rendition, and returns an error if it exceeds a declared bitrate.
+func (l *BitrateLimiter) Charge(chunk *segment.Chunk) (err error) {
 	for index, rendition := range l.renditions {
 		rate := float64(rendition.Bitrate) / 8
 		l.excess[index] = max(l.excess[index]+float64(len(chunk.Parts[index]))-rate*bitrateTolerance*chunk.Duration.Seconds(), 0)
-		if limit := rate*IngestBurst.Seconds() + burstAllowanceSize + l.cueAllowance; l.excess[index] > limit {
-			return fmt.Errorf("rendition %q is %.0f bytes above its declared bitrate of %d bit/s at segment %d, limit %.0f bytes",
+		if limit := rate*IngestBurst.Seconds() + burstAllowanceSize + l.cueAllowance; l.excess[index] > limit && err == nil {
+			err = fmt.Errorf("rendition %q is %.0f bytes above its declared bitrate of %d bit/s at segment %d, limit %.0f bytes",
 				rendition.Name, l.excess[index], rendition.Bitrate, chunk.Anchor.Index, limit)
 		}
 	}
-	return nil
+	return err
 }
 
 // GetMaxChunkSize bounds the body of a chunk record that Charge could accept.

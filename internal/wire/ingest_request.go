@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/vokalo-live/vokalo/internal/segment"
 )
@@ -21,8 +22,9 @@ const IngestPattern = "/v1/streams/{stream}/ingest"
 const IngestProtocol = "vokalo-ingest/1"
 
 const (
-	grantHeader     = "Vokalo-Grant"
-	broadcastHeader = "Vokalo-Broadcast"
+	grantHeader         = "Vokalo-Grant"
+	broadcastHeader     = "Vokalo-Broadcast"
+	previousGrantHeader = "Vokalo-Previous-Grant"
 	// backfillHeader replaces grantHeader, so that release 5e76e0c refuses the request instead of putting the epoch on air.
 	backfillHeader = "Vokalo-Backfill"
 )
@@ -47,6 +49,8 @@ type IngestRequest struct {
 	Ladder    LadderTerms
 	// IsBackfill attaches an epoch that has left the air, only to store its unacknowledged segments. It needs a resume ticket.
 	IsBackfill bool
+	// PreviousGrant, in a request for a grant, is that of the broadcaster's epoch on air. Token may then have expired.
+	PreviousGrant string
 }
 
 // LadderTerms relates an epoch's renditions to those of the same show's other epochs.
@@ -59,6 +63,9 @@ type LadderTerms struct {
 	FullBitrate uint64
 	// Continues, unless 0, is the broadcaster's own previous epoch, which stays on air until this one's first chunk.
 	Continues uint32
+	// EndedInputAge, unless 0, is how long a broadcaster whose input has ended has been waiting for its first acceptance.
+	// It must not supersede a broadcast that has begun meanwhile.
+	EndedInputAge time.Duration
 }
 
 const maxFullBitrate = segment.MaxRenditions * segment.MaxBitrate
@@ -90,6 +97,9 @@ func (r *IngestRequest) FormatTarget() string {
 	if r.Ladder.Continues != 0 {
 		query.Set("continues", strconv.FormatUint(uint64(r.Ladder.Continues), 10))
 	}
+	if age := r.Ladder.EndedInputAge.Milliseconds(); age > 0 {
+		query.Set("ended_age_ms", strconv.FormatInt(age, 10))
+	}
 	target := url.URL{Path: "/v1/streams/" + r.Stream + "/ingest", RawQuery: query.Encode()}
 	return target.RequestURI()
 }
@@ -104,6 +114,9 @@ func (r *IngestRequest) NewHTTPRequest(location string) (*http.Request, error) {
 	request.Header.Set("User-Agent", "") // suppresses the default
 	request.Header.Set("Authorization", "Bearer "+r.Token)
 	if r.Grant == "" {
+		if r.PreviousGrant != "" {
+			request.Header.Set(previousGrantHeader, r.PreviousGrant)
+		}
 		request.Close = true
 		return request, nil
 	}
@@ -142,13 +155,15 @@ func ParseIngestRequest(stream string, request *http.Request) (IngestRequest, er
 	}
 	parsed.Ladder = LadderTerms{
 		AcceptLower: query.AcceptLower, FullBitrate: parseNumber("full_bitrate", maxFullBitrate), Continues: uint32(parseNumber("continues", math.MaxUint32)),
-		IsWithdrawal: parseNumber("withdraw", 1) == 1,
+		IsWithdrawal:  parseNumber("withdraw", 1) == 1,
+		EndedInputAge: time.Duration(parseNumber("ended_age_ms", math.MaxUint32)) * time.Millisecond,
 	}
 	if err != nil {
 		return IngestRequest{}, err
 	}
 	switch upgrade := request.Header.Get("Upgrade"); {
 	case request.Method == http.MethodPost:
+		parsed.PreviousGrant = request.Header.Get(previousGrantHeader)
 		return parsed, nil
 	case request.Method != http.MethodGet:
 		return IngestRequest{}, fmt.Errorf("method is %s, expected POST or GET", request.Method)

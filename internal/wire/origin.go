@@ -53,8 +53,9 @@ func (m Open) AppendFrame(buffer []byte) []byte {
 	e.PutBool(m.Ladder.AcceptLower)
 	e.PutUint(m.Ladder.FullBitrate)
 	e.PutUint(uint64(m.Ladder.Continues))
-	if m.Ladder.IsWithdrawal {
-		e.PutBool(true)
+	if m.Ladder.IsWithdrawal || m.Ladder.EndedInputAge > 0 {
+		e.PutBool(m.Ladder.IsWithdrawal)
+		e.PutDuration(m.Ladder.EndedInputAge)
 	}
 	return e.EndFrame()
 }
@@ -62,7 +63,7 @@ func (m Open) AppendFrame(buffer []byte) []byte {
 // ParseOpen decodes an Open.
 func ParseOpen(frame Frame) (Open, error) {
 	d := NewDecoder(frame)
-	return Open{
+	m := Open{
 		ID: d.GetUint(), Grant: d.GetString(), Broadcast: d.GetBroadcast(), Resume: d.GetBool(),
 		ArrivedAt: time.UnixMicro(int64(d.GetBoundedUint(math.MaxInt64))),
 		Ladder: LadderTerms{
@@ -70,7 +71,11 @@ func ParseOpen(frame Frame) (Open, error) {
 			IsWithdrawal: len(d.GetRest()) > 0 && d.GetBool(),
 		},
 		IsBackfill: frame.Type == TypeOpenBackfill,
-	}, d.Err()
+	}
+	if len(d.GetRest()) > 0 {
+		m.Ladder.EndedInputAge = d.GetDuration()
+	}
+	return m, d.Err()
 }
 
 // OpenOutcome is an origin's verdict on a broadcast.

@@ -7,7 +7,7 @@
 **Cause:** Two empty halls cleared their span of omitted deletions, and so told the restored hall that they knew every deletion.
 
 **Fix:** They keep the span as `waived_version`. It counts as omitted again towards another disk and in `vokalo checkpoint`. The hall that did not get the backup refuses replay too, since it copies the backup's records.
-The known limit stays: once both disks are lost, the deletions that the directory has pruned exist only at other shards. The halls refuse replay, and deleting their checkpoint files is the operator's order to serve the backup as it is. Only a directory that keeps every deletion, and sends them in pages, would remove that. It was not tried; `test/faults/operator/old-backups-refuse-replay.py` is an expected failure.
+The directory has since stopped pruning; see `old-backups-refuse-replay.md`.
 
 **Cost:** One field in the checkpoint and the status, which 547cd82 ignores. Halls that cleared the span under 547cd82 have no record of it.
 

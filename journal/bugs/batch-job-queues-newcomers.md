@@ -11,6 +11,9 @@ and is of no use to a relay that is niced itself. The CPU time of each low-prior
 
 **Cost:** A relay reads the `stat` file of each new process three times, and that of each running low-priority process once a second. A job at nice 1 is subtracted too, although it yields little.
 
-**Still open:** Work that neither measurement includes counts as busy: a low cgroup `cpu.weight`, and system or `SCHED_IDLE` time of a process that is short-lived, has other cores, or lowers its priority after its first 3 s.
+A process on those cores also counts as low-priority if its cgroup has under half of the relay's weight where their paths part, or `cpu.idle`. For that a relay reads each new process's `cgroup` file too.
+
+**Still open:** Work that neither measurement includes counts as busy: short-lived processes of a low cgroup weight, and system or `SCHED_IDLE` time of a process that is short-lived, has other cores, or lowers its priority after its first 3 s.
 
 **Tests:** `TestLowPriorityWorkLeavesHostHeadroom` and `test/faults/history/batch-job-queues-newcomers.py` fail without the fix. `TestLowPriorityProcessesOnTheSameCoresAreMeasured`.
+For cgroups, `TestProcessesOfALowCgroupWeightAreMeasured` and that script with `TRIGGER=cgroup`.

@@ -8,6 +8,6 @@
 
 **Fix:** A cue belongs to an epoch: that of the connection which was sent it, and until then the highest granted one. An end drops only the cues up to its epoch. Every heartbeat lists the connections that have opened or closed since the report of streams. The reply names each cue's epoch, and the gateway drops a cue of an ended one.
 
-**Cost:** Two optional fields, and one scan of the gateway's connections for each heartbeat. A cue that is posted between an end and the next grant, before the directory knows of the end, gets 409. Behind a gateway of 547cd82 a cue can still enter the next show.
+**Cost:** Two optional fields, and one scan of the gateway's connections for each heartbeat. Behind a gateway of 547cd82 a cue can still enter the next show.
 
 **Tests:** `TestCueOfTheNextShowOutlastsTheCommitOfTheEnd`, `TestUnsentCueOfAnEndedShowIsDropped`, `TestChangedIngestsReplaceTheReportOfStreams`, `TestSessionDropsCuesForAnEndedEpoch`, `storage/first-cue-of-next-show-is-lost.py` and `storage/recent-cue-enters-next-show.py`.

@@ -8,8 +8,8 @@
 
 **Fix:** The backlog waits for 2 minutes in the background, and opens its epoch with `continues`, which the halls refuse once another epoch has followed the input's own. It then stays on standby for 3 s, so that a connection which waited for the directory too, and has the lower epoch, attaches first and fences it. An ended pipe does the same, and no longer waits without a limit. The stream's next connection at the same relay asks for its grant only after the backlog has its own.
 
-A next connection at another relay still fences the backlog: an epoch above the one on air cannot be stored without fencing it. A grant that is fetched in advance would be lower, but covers one reopening and doubles the directory's commits; it was not built.
+For a next connection at another relay, see [encoder-moves-during-reopen.md](encoder-moves-during-reopen.md).
 
 **Cost:** Such an encoder delays a drain by up to 2 minutes.
 
-**Tests:** `TestInputThatEndsDuringAReopeningIsStoredInAContinuation`, `TestInputThatIsLostDuringAReopeningIsStoredAndNotEnded`, `TestFencedContinuationSendsNothing`, `TestInputThatHasEndedWaitsNoLongerThanTheAckTimeout`; `TestRemainderOpensBeforeTheNextConnection`; `ingest/encoder-end-during-reopen.py`, `ingest/encoder-restart-during-reopen.py`. `ingest/encoder-moves-during-reopen.py` is an expected failure.
+**Tests:** `TestInputThatEndsDuringAReopeningIsStoredInAContinuation`, `TestInputThatIsLostDuringAReopeningIsStoredAndNotEnded`, `TestFencedContinuationSendsNothing`, `TestInputThatHasEndedWaitsNoLongerThanTheAckTimeout`; `TestRemainderOpensBeforeTheNextConnection`; `ingest/encoder-end-during-reopen.py`, `ingest/encoder-restart-during-reopen.py`.

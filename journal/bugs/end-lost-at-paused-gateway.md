@@ -6,8 +6,8 @@
 
 **Cause:** The publisher gave up after 500 ms, and took any failure after `End` for a delivery.
 
-**Fix:** It resumes and repeats the end until a gateway closes the connection in order. No hall confirms an end, so a gateway that closes without reaching a hall, or dies within a round trip of the record, can still lose it.
+**Fix:** It resumes and repeats the end until a gateway closes the connection in order. For a gateway that reaches no hall, see [end-at-cut-off-gateway.md](end-at-cut-off-gateway.md).
 
-**Cost:** `Close` takes up to 5 s without a gateway. If only the close is lost, the resume puts the epoch on air again until the second end.
+**Cost:** `Close` takes up to 5 s without a gateway.
 
 **Tests:** `TestEndIsRepeatedAtAnotherGateway`. `history/end-lost-at-paused-gateway.py` failed before the fix, and passed 3 of 3 runs with it.

@@ -10,7 +10,6 @@
 That left two such payloads acknowledged if each hall got one of them. A hall now reports an XXH64 of the payloads beside the digest, and the gateway needs both to be equal.
 The index has no room for the hash, so a hall caches it for each stream's last 128 segments, and reads the record for a query about any other. SHA-256 was not tried: it would be computed for every byte that an origin stores.
 A hall of 547cd82 reports no hash, and is compared by the digest.
-Still open: repair compares only digests. A hall that has lost its disk keeps a resend with the checksum of the acked bytes, which its peer still has. It cannot tell such a record from one that it has copied, so it would have to fetch all that it has written since its start again. That was not tried. `test/faults/storage/refill-keeps-equal-checksum.py` is an expected failure.
 
 **Cost:** One disk read for each repeated segment, at most 8 at a time, one for each queried segment that is not cached, a hash of every stored byte, and 2 KiB for each stream; not measured.
 

@@ -1,4 +1,4 @@
-# Relays of two releases gave filler different names (partly fixed)
+# Relays of two releases gave filler different names
 
 **Found by:** a model testing the HLS fixes.
 
@@ -8,9 +8,9 @@
 
 **Fix:** Filler after a segment of up to 1.002 s lasts 1 s. A gate on `CDNHint.HasSharedTimeline` was rejected by reading: it counts only usable relays, so it changes at the moment of the failover.
 
-**Open:** The releases' names still differ after a longer segment, and after an abandoned segment with parts. It takes a change between relays of the two releases while that filler is listed. `cdn-filler-differs-during-upgrade.py KEYFRAME_INTERVAL=33` shows the first, and is expected to fail.
-Keeping the old rule for a while after the last relay of 547cd82 was rejected by reading: a relay that has just been upgraded has not seen that relay, so upgraded ones would disagree with each other. The old rule also lets filler overtake the numbers.
+After a longer segment the names still differed. The directory's hint now has a time, one minute after it last heard an owned relay of 547cd82, and at a CDN the filler after any segment captured before that lasts 1 s.
+The capture time is the same at every relay, so upgraded sources agree with each other when the rule changes. A timer at each relay was rejected by reading: a relay that has just been upgraded has not seen the old one.
 
-**Cost:** Not measured.
+**Cost:** An optional field in load hints. Until that time, filler at a CDN can overtake the numbers of long segments, as in 547cd82. A new leader forgets the time once the last old relay is gone.
 
-**Tests:** `TestFillerAtNTSCFrameRatesHasTheNominalDuration` failed without the fix. `test/faults/hls/cdn-filler-differs-during-upgrade.py`.
+**Tests:** `TestFillerAtNTSCFrameRatesHasTheNominalDuration` failed without the fix. `test/faults/hls/cdn-filler-differs-during-upgrade.py`, which failed with `KEYFRAME_INTERVAL=33` before the hint.

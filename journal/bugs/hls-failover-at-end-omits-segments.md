@@ -8,7 +8,7 @@
 
 **Fix:** A feed keeps such segments until its first status. An ended broadcast's last segments are sent to relays and HLS feeds for 15 s.
 
-**Open:** Later than that, or once the next show is on air, a relay that lacked the session has no numbers to list, and the playlist is empty.
+For a later failover, see `hls-failover-after-next-show-omits-segments.md`.
 
 **Cost:** A deleted recording's last 5 s can be fetched by its running HLS sessions for up to 15 s longer.
 

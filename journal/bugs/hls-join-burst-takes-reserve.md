@@ -20,7 +20,8 @@ At 85 a second on four links of 16 Mbit/s, newcomers were queued for the first 4
 
 **What remains:** Real players that cannot be told from a flood (it has many clients, or their address and `User-Agent`) still reserve as resumes while it lasts, and for up to 10 s after it (30 s for a single source).
 So does a player that starts over 4 s after `index.m3u8`. Refusing such a player at its first segment would not help, since every other relay honours its ticket.
-`test/faults/history/hls-burst-during-flood-is-refused.py` is an expected failure. So is `hls-first-unused-joins-fill-link.py`: until their first expiry, joins that never fetch look like a real burst, and exceed the 15% of promise HL9.
+`test/faults/history/hls-burst-during-flood-is-refused.py` is an expected failure. 547cd82 fails it too (105 of 250 players).
+No answer to `index.m3u8` passes both it and `TestDetectedFloodHoldsLittleAndNotForLong`: one requires that joins which cannot be told from the flood are all admitted, and the other that they are not.
 
 **Tests:** `TestBurstOfJoinsIsAdmittedOnlyWithReservations`, `TestFloodOfOneClientLeavesOtherJoinsTheirReservations`, `TestCloudRelayHoldsAReservationDuringTheWaitForAKeyframe` and `TestFloodIsNoSuddenLossOfViewers` fail without the fix.
-`TestSessionsThatNeverFetchHoldLittleAndNotForLong` now checks the bound from the first expiry on. `test/faults/history/hls-join-burst-takes-reserve.py` failed before the fix, and passed 3 of 3 runs with it.
+`TestDetectedFloodHoldsLittleAndNotForLong` checks the bound from the first expiry on, and [a later fix](hls-first-unused-joins-fill-link.md) covers the time before. `test/faults/history/hls-join-burst-takes-reserve.py` failed before the fix, and passed 3 of 3 runs with it.

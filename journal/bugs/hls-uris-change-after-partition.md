@@ -8,7 +8,7 @@
 
 **Fix:** Only a drain removes a session that early. One that was sent away is served again once the upstream is back.
 
-**Open:** After 12 s without a request the session is removed, and a new window's leading gaps can cover numbers that were listed.
+For a longer cut, see `hls-listed-segments-return-as-gaps.md`.
 
 **Cost:** Such a session stays for 9 s more, without a reservation.
 

@@ -4,11 +4,10 @@
 
 | Lead | Result |
 | --- | --- |
-| A change of resolution while the directory is down pauses the stream | Open: `ingest/resolution-change-without-directory.py`. A new `moov` needs an epoch, and only the directory issues those. Up to 60 s are stored afterwards. A grant that is fetched in advance would cover one change, and double the directory's commits; it was not built |
-| An expired token ends a show at its next reopening | Open: `ingest/expired-token-at-reopening.py`. The directory checks the token for each epoch, since a relay may not publish by itself. A fix needs it to accept the previous grant as proof, which changes what an expiry means; it was not tried |
-| The sellers' queue at the relays has no order | Open: `history/new-seller-overtakes-queue.py`. A relay keeps no record of who waits, and retries go to random relays. The viewers' minimum wait orders only crowds; it was not tried for sellers |
+| A change of resolution while the directory is down pauses the stream | Open: `ingest/resolution-change-without-directory.py`. A new `moov` needs an epoch, and only the directory issues those. Up to 60 s are stored afterwards. A grant that is fetched in advance would cover one change, double the directory's commits, and make `stream show`, `stream.ended` and the next show's ID name an unused epoch; it was not built |
+| The sellers' queue at the relays has no order | Fixed; see `new-seller-overtakes-queue.md` |
 | A stock encoder blocks a drain, and is cut off 60 s after SIGTERM | Not fixable: RTMP and POST, as OBS and ffmpeg speak them, have no handoff. A drain waits instead of dropping it, and `vokalo publish --rtmp-listen` gives it handoffs |
-| A pipe that ends before its first grant can supersede a later broadcast | As can any publisher that is still opening. It now gives up after `--ack-timeout` |
+| A pipe that ends before its first grant can supersede a later broadcast | Fixed; see `ended-pipe-takes-over.md` |
 | With no fault, a gateway queued a takeover as `link_full` | A takeover at no higher bitrate now passes `link_full`; see `reconnecting-seller-loses-to-queue.md`. The audit's run was not repeated |
 | A stop window delays the resends of a backlog | By up to 12 s. `outages/drain-loses-rtmp-backlog.py` shows that it is then stored |
 | A broadcaster that is silent for over 16 s outlasts its gateway | It loses nothing. With a publisher paused for 22 s, the drain ended after 16.7 s and the relay was killed; it resumed elsewhere in the same epoch, and all 34 segments were stored |

@@ -6,7 +6,7 @@
 
 **Cause:** The first instance limits each central relay to the viewers that it could hold itself. The target was cut to the quota without a look at the result.
 
-**Fix:** If the quota's instances would lower the capacity by a tenth, none is ordered. A first version without that margin failed `TestAnnouncedSaleRentsAnInstance`. The limit itself remains, so a first small edge still lowers the capacity of such a cluster, and so does an order that the provider delivers only in part (`directory/partial-order-lowers-capacity.py`, an expected failure).
+**Fix:** If the quota's instances would lower the capacity by a tenth, none is ordered. A first version without that margin failed `TestAnnouncedSaleRentsAnInstance`. The limit itself remains, so a first small edge still lowers the capacity of such a cluster. For an order that the provider delivers only in part, see `partial-order-lowers-capacity.md`.
 
 **Cost:** None.
 

@@ -8,6 +8,6 @@
 
 **Fix:** Running instances count with the rate that they report, and new ones with the setting.
 
-**Cost:** A setting that is too low orders too many again, but they are returned once they report. That fix's test therefore counts the instances that remain, and no longer the launches.
+**Cost:** A setting that is too low orders too many again, but they are returned once they report. That fix's test therefore counts the instances that remain, exactly, and allows no launch after the first order. Its earlier demand, a first order as small as with the right setting, contradicts this bug's test on the same input.
 
 **Tests:** `TestLargerRunningInstanceDoesNotShrinkAnOrder` and `test/faults/directory/large-instance-shrinks-sale-order.py`, a long case.

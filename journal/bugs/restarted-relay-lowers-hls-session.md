@@ -9,8 +9,10 @@
 **Fix:** Until that hint, for at most 5 s, the playlists of a lowered session that began before the relay's start get 503, so the player retries or takes another holder.
 Assuming an upgrade was rejected: the next holder would lower a session that had none.
 
-**Open:** A relay that restarts while the directory is down still lowers such a session after those 5 s.
+A relay that restarted while the directory was down still lowered such a session after those 5 s. It now saves the time of the latest upgrade, and uses that until its first hint.
 
-**Cost:** A retry for such a player. Speed not measured.
+**Open:** A relay that was down during the upgrade, and starts while the directory is down, cannot know of it. Its sources could tell an edge, but a central relay pulls from origins, which get no hints.
 
-**Tests:** `TestRelayThatHasJustStartedDoesNotLowerAnUpgradedSession` and seed 58 failed without the fix.
+**Cost:** A retry for such a player, and a synced write of `upgraded-before.v1` at most once a second while sessions are upgraded. Speed not measured.
+
+**Tests:** `TestRelayThatHasJustStartedDoesNotLowerAnUpgradedSession` and seed 58 failed without the fix. `test/faults/hls/restart-without-directory-lowers-session.py` failed without the saved time, and is expected to fail with `TRIGGER=down`.

@@ -9,7 +9,7 @@
 | A show that ended during a restore got no `stream.ended` when the first leader was killed | Fixed by its probable cause; the run was not repeated. An origin sent its previous streams only until its activation, and now repeats them until the adoption has ended |
 | `vokalo checkpoint` counted a revoked origin that still answers, so the restored directory waited for it for good | Fixed: it counts as missing |
 | An instance that boots during a restore is refused at its enrolment | Intended. Without the record, a launch token that was already spent would work again |
-| A restore drops `EnrolledKey`, so a rotation does not renew an adopted instance's certificate | Open, and not run. Taking the key from the certificate would renew a forged one. Such an instance must be drained before the step `retire` |
+| A restore drops `EnrolledKey`, so a rotation does not renew an adopted instance's certificate | Fixed; see `restore-drops-enrolled-key.md` |
 
 **Cause:** See the table.
 
@@ -17,4 +17,4 @@
 
 **Cost:** An optional field of the heartbeat's reply.
 
-**Tests:** `TestOriginRepeatsItsPreviousStreamsUntilTheyAreAdopted`, `TestCheckpointCountsNoRevokedOrigin`, both seen failing without the fix. Expected failure: `TestRestoreKeepsTheEnrolledKey`.
+**Tests:** `TestOriginRepeatsItsPreviousStreamsUntilTheyAreAdopted`, `TestCheckpointCountsNoRevokedOrigin`, both seen failing without the fix.

@@ -1,15 +1,17 @@
-# Open: over RTMP, a still picture discards the video until the next keyframe
+# Over RTMP, a still picture discarded the video until the next keyframe
 
 **Found by:** a model testing ingest.
 
-**How it showed:** A picture that lasts 1.5 s while audio continues costs the pictures up to the next keyframe. RTMP confirms nothing.
+**How it showed:** A picture that lasted 1.5 s while audio continued cost the pictures up to the next keyframe. RTMP confirms nothing.
 
 **Cause:** RTMP states no durations, so a still picture looks like stopped video. The keyframe is repeated so that browsers go on playing the audio, and that replaces the decoder's references.
 
-**Fix:** None. One attempt was built and undone. The packager kept the current group of pictures and, if `frame_num` showed that the returning picture continued it, sent the group again, 0.1 ms a picture. In six inputs, ffmpeg then decoded every picture to the input's checksum; 78 were missing before. It had to leave out groups above the burst of 2 s, pictures that were only late, and gaps of whole keyframe intervals, after which lost pictures leave the same slice headers. It also [spent the encoder's burst allowance](still-picture-spends-burst-allowance.md), which is worse than this bug. Another attempt needs a separate allowance for repeated pictures in the ingest protocol and in admission.
+**Fix:** The packager keeps the current group of pictures and, if `frame_num` shows that the returning picture continues it, sends the group again, 0.1 ms a picture. A first attempt [spent the encoder's burst allowance](still-picture-spends-burst-allowance.md) on that, and was undone. The adapter now counts the encoder's own bytes separately, and only those raise the declaration or meet the token's limit. When the repeated ones exhaust the gateway's burst, it opens another epoch with the same declaration, which has a new burst and is never refused for capacity. That needs no change of the protocol, so it works through gateways of 547cd82. In 14 inputs, ffmpeg decoded every picture to the input's checksum.
+
+Still dropped: those while the directory is down, [since the stream would stop](repeated-pictures-without-budget.md); groups above 4 s of the declared bitrate, since the origins hide a stream that is 10 s ahead; pictures that were only late; and those after a gap of whole keyframe intervals, where lost pictures leave the same slice headers.
 
 Skipped non-reference pictures would keep the references, but H.264 forbids two in a row with `pic_order_cnt_type` 2, and the other types have no free order counts. Without repeats, every browser stalls while the video is away.
 
-**Cost:** None.
+**Cost:** Up to 4 MiB for each video track. Viewers get the group twice, in one segment. The further epoch needs the directory; if that fails just then, the stream pauses, and up to 60 s are stored later.
 
-**Tests:** `ingest/rtmp-still-picture.py` and `ingest/rtmp-still-picture-in-long-group.py` are expected failures.
+**Tests:** `TestPicturesAfterAStillPictureAreStoredAndDecodable`, which replaces the test that no group is sent again, and `TestRepeatedPicturesNeitherRaiseTheDeclarationNorAreLost`. `ingest/rtmp-still-picture.py` and `ingest/rtmp-still-picture-in-long-group.py` passed 3 of 3. The latter is an expected failure with `KEYFRAME_INTERVAL=300`.

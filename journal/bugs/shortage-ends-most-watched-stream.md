@@ -8,8 +8,6 @@
 
 **Fix:** A shortage ranks by viewers, and by rate only among equals.
 
-**Still open:** The recovery budget and a gateway's catch-up go by viewers per byte. Ranking those by viewers too shifted seed 36 into the open fault of a cut at 90% ingress, and was not kept.
-
 **Cost:** A shortage can queue more viewers in all than the earlier order did.
 
 **Tests:** `TestShortageSparesTheMostWatchedStreamAtAnyBitrate` failed without the fix. `test/faults/history/shortage-ends-most-watched-stream.py` passed 3 of 3 runs.

@@ -1,15 +1,14 @@
-# Single faults and bursts that cost admitted viewers segments (open)
+# Single faults that cost admitted viewers segments (open)
 
 **Found by:** the simulator.
 
 | Case | How it showed | Cause |
 | --- | --- | --- |
-| A parent pauses for 3 s while the site's links are 90% used | 62 misses | A failover is not paced; see `journal/nearly-full-links.md` |
+| A parent pauses for 3 s while the site's links are 90% used | 396 misses in 12 of 32 seeds, since `failover-causes-further-failovers.md` | A failover is not paced; see `journal/nearly-full-links.md`. The broadcasters' resumes add 15 to 20% to the ingress, and the parent sends segments 2.7 s old when it continues |
 | A site cut at 90% ingress | Seed 612: 8 misses, up to 10 s after the cut | The ingress queues for over 15 s, and broadcasters that lag by 0.75 s skip a segment |
-| Both halls restart 0.3 s apart, beside edges of 0.05 cores | 3 to 16 misses in three of four seeds, and none without that quota | Not traced |
+| Both halls restart 0.3 s apart, beside edges of 0.05 cores | Misses in 2 of 40 seeds, since `filled-hole-is-sent-late.md` | In seed 21 the second hall is killed after it has sent a segment to only some parents. It has stored that segment, so the gateway requests no resend, and a hall shows nothing from its disk or from repair |
 | An edge's link falls to a tenth in a full cluster with 40% HLS players | 9 and 70 misses beyond the allowance, in two of four seeds | Not traced |
-| 600 HLS players fill the relays in 0.5 s | 1,185 to 2,701 misses, and 19 to 141 drops. Seed 826 had 3 misses at a cloud relay that had just started | Each player first fetches three old segments, for which nothing is reserved (inferred) |
 
-**Fix:** None was tried here. Reserving that backlog would refuse HLS players at a relay that has capacity, and a stock player does not retry.
+**Fix:** The two files that the table names remove one cause each. Showing a stored segment again needs either a hall that reads its disk for the live cache, or a gateway that delays the ack; neither was tried.
 
 **Tests:** `TestKnownIssues` in `internal/lab/deterministic` reports each as skipped while it is there. The site cut has only its seed.

@@ -14,6 +14,7 @@ windows sized for the earlier rate. When all parents stalled at once, an edge to
 | Attempt | Result |
 | --- | --- |
 | Also ending streams of the more watched half that have no more viewers than the median | 16 and 32 viewers missed segments |
+| Ranking the recovery budget by viewers (kept, for another bug) | In one run, 5 viewers missed up to 6 segments |
 | Reno in place of BBR | One run passed, with the stream up to 3.6 s behind. Long paths need BBR |
 
 **Tests:** `TestSilenceOfCongestedParentsDoesNotPostponeAShortage` fails without the fix. `test/faults/history/slow-site-link-delays-most-watched.py` shows the rest.

@@ -6,8 +6,8 @@
 
 **Cause:** An attempt to fix [rtmp-still-picture.md](rtmp-still-picture.md) sent the interrupted group of pictures again. Those bytes were charged to the burst of 2 s, which the encoder may use whole after a still picture.
 
-**Fix:** That attempt is undone. A smaller share of the burst would only make the failure rarer, and the adapter cannot exempt the bytes by itself, since the gateway applies the same limit.
+**Fix:** That attempt was undone, since a smaller share of the burst would only make the failure rarer. The repeated pictures now get [a burst of their own](rtmp-still-picture.md), in another epoch with the same declaration.
 
-**Cost:** The pictures between a still picture and the next keyframe are dropped over RTMP, as in 547cd82.
+**Cost:** See there.
 
-**Tests:** `TestGroupIsNotSentAgainAfterAStillPicture`, `outages/still-picture-raises-bitrate.py`, `ingest/still-picture-ends-capped-broadcast.py`.
+**Tests:** `TestRepeatedPicturesNeitherRaiseTheDeclarationNorAreLost`, `outages/still-picture-raises-bitrate.py`, `ingest/still-picture-ends-capped-broadcast.py`.

@@ -10,4 +10,4 @@
 
 **Cost:** Up to three more fillers of 0.3 s before such a takeover. A gateway of 547cd82 adds none.
 
-**Tests:** `test/faults/access/takeover-with-slow-hall.py` failed without the fix, and passed 3 of 3. The upper bound in `checkContinuedNumber` allows for a slow admission.
+**Tests:** `test/faults/access/takeover-with-slow-hall.py` failed without the fix, and passed 3 of 3. The upper bound in `checkContinuedNumber` first allowed for a slow admission, which a second reader found looser than before. It now applies the earlier bound, and fails unless an admission is prompt. `TestSlowTakeoverLeavesOneNumberForEachFurtherHalfSecond` has the exact numbers of a slow one.

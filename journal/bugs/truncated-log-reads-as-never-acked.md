@@ -6,7 +6,7 @@
 
 **Cause:** The scan ignored the entry file's entries beyond the end of the log, for the sake of copies of a running store.
 
-**Fix:** They count as damaged, like those of an index. An unindexed log file that is deleted while its hall is down still leaves no trace, since its entries are verified by the salt in its name. No fix was tried; the script with `TRIGGER=delete` is an expected failure.
+**Fix:** They count as damaged, like those of an index. For a deleted file, see `deleted-log-reads-as-never-acked.md`.
 
 **Cost:** A backup whose entry file was copied later than its log answers `unknown` for the records in between, if the peer lacks them too.
 

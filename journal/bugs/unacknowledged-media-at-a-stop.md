@@ -6,8 +6,8 @@
 
 **Cause:** The only copy is in that process's memory.
 
-**Fix:** After the drain's timeout the relay disconnects its encoders, and exits once what they sent is stored. What an encoder captures until it has reconnected never reaches the cluster, and RTMP has no way to ask for it. A kill is not fixed: that needs a resend buffer on disk, with the grant and a ticket that outlives the restart. No such buffer helps if the machine is lost, and RTMP cannot ask the encoder to send again.
+**Fix:** After the drain's timeout the relay disconnects its encoders, and exits once what they sent is stored. What an encoder captures until it has reconnected never reaches the cluster, and RTMP has no way to ask for it. For a kill, see [killed-relay-loses-backlog.md](killed-relay-loses-backlog.md).
 
 **Cost:** A relay can take longer than 60 s to stop, while a backlog makes progress, or for 2 minutes if the halls are down.
 
-**Tests:** `TestShutdownStoresWhatAnEncoderHasSent`. `ingest/killed-relay-loses-backlog.py` is an expected failure.
+**Tests:** `TestShutdownStoresWhatAnEncoderHasSent`.

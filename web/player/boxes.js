@@ -1,4 +1,4 @@
-// Reads the few MP4 boxes that the player needs. The layout is that of docs/video.md.
+// Reads and edits the few MP4 boxes that the player needs. The layout is that of docs/video.md.
 
 /** @typedef {{id: number, time: number, text: string}} CueBox time is in seconds on the media's timeline */
 
@@ -9,10 +9,21 @@ const CUE_SCHEME = "urn:vokalo:cue";
 const EMSG_STRINGS_OFFSET = 24;
 /** In an audio-only recording of the first release, this is the audio track. */
 const VIDEO_TRACK_ID = 1;
+const AUDIO_TRACK_ID = 2;
 const TIMESCALE_OFFSET = 12;
+/** Of a video trun box: version 1, a data offset, and each sample's duration, size, flags and composition offset. */
+const VIDEO_RUN_FLAGS = 0x1000f01;
+const FIRST_SAMPLE_OFFSET = 12;
+const DATA_FIELD_OFFSET = 8;
+const VIDEO_SAMPLE_SIZE = 16;
+const AUDIO_SAMPLE_SIZE = 8;
+const COMPOSITION_FIELD_OFFSET = 12;
 /** Of the first sample's flags, in a video trun box that has a data offset, durations and sizes. */
 const SAMPLE_FLAGS_OFFSET = 20;
 const NON_SYNC_FLAG = 0x10000;
+/** 0.1 ms, which exceeds the rounding errors of hls.js and of browsers. */
+const START_MARGIN_TICKS = 9n;
+const ROUNDING_TICKS = 2n;
 
 const decoder = new TextDecoder();
 
@@ -98,10 +109,29 @@ function findTrackFragment(fragments, trackId) {
  * @param {Uint8Array} fragments
  */
 export function startsWithKeyframe(fragments) {
-  const [trun] = findBoxes(findTrackFragment(fragments, VIDEO_TRACK_ID) ?? new Uint8Array(0), "trun");
+  const trun = findTrackBox(fragments, VIDEO_TRACK_ID, "trun");
   return (
     trun?.length >= SAMPLE_FLAGS_OFFSET + 4 && (createView(trun).getUint32(SAMPLE_FLAGS_OFFSET) & NON_SYNC_FLAG) === 0
   );
+}
+
+/**
+ * Returns the first box of type in a track's first traf box, if any.
+ * @param {Uint8Array} fragments
+ * @param {number} trackId
+ * @param {string} type
+ */
+function findTrackBox(fragments, trackId, type) {
+  return findBoxes(findTrackFragment(fragments, trackId) ?? new Uint8Array(0), type)[0];
+}
+
+/**
+ * Returns the timescale of each track.
+ * @param {Uint8Array} init
+ */
+export function findTimescales(init) {
+  const traks = findBoxes(init, "moov").flatMap((moov) => findBoxes(moov, "trak"));
+  return traks.map((trak) => createView(findBoxes(findBoxes(trak, "mdia")[0], "mdhd")[0]).getUint32(TIMESCALE_OFFSET));
 }
 
 /**
@@ -111,14 +141,91 @@ export function startsWithKeyframe(fragments) {
  * @param {Uint8Array} fragments
  */
 export function findStartTime(init, fragments) {
-  for (const [index, trak] of findBoxes(findBoxes(init, "moov")[0], "trak").entries()) {
-    const [tfdt] = findBoxes(findTrackFragment(fragments, VIDEO_TRACK_ID + index) ?? new Uint8Array(0), "tfdt");
+  for (const [index, timescale] of findTimescales(init).entries()) {
+    const tfdt = findTrackBox(fragments, VIDEO_TRACK_ID + index, "tfdt");
     if (tfdt) {
-      const [mdhd] = findBoxes(findBoxes(trak, "mdia")[0], "mdhd");
-      return Number(createView(tfdt).getBigUint64(4)) / createView(mdhd).getUint32(TIMESCALE_OFFSET);
+      return Number(createView(tfdt).getBigUint64(4)) / timescale;
     }
   }
   return NaN;
+}
+
+/**
+ * Moves the decode times of the first video frames of fragments to just after the first audio frame's, in place.
+ * It keeps their order and presentation times, and changes nothing if their trun box ends before then.
+ * @param {number[]} timescales of the video and the audio track
+ * @param {Uint8Array} fragments
+ */
+export function delayLeadingVideo([videoTimescale, audioTimescale], fragments) {
+  const [videoTime, audioTime, run] = [
+    findTrackBox(fragments, VIDEO_TRACK_ID, "tfdt"),
+    findTrackBox(fragments, AUDIO_TRACK_ID, "tfdt"),
+    findTrackBox(fragments, VIDEO_TRACK_ID, "trun"),
+  ].map((box) => box && createView(box));
+  if (!videoTime || !audioTime || !audioTimescale || run?.getUint32(0) !== VIDEO_RUN_FLAGS) {
+    return;
+  }
+  const start = (audioTime.getBigUint64(4) * BigInt(videoTimescale)) / BigInt(audioTimescale) + START_MARGIN_TICKS;
+  let delay = Number(start - videoTime.getBigUint64(4));
+  const offsets = Array.from({ length: run.getUint32(4) }, (_, index) => FIRST_SAMPLE_OFFSET + index * VIDEO_SAMPLE_SIZE);
+  if (delay <= 0 || delay >= offsets.reduce((total, offset) => total + run.getUint32(offset) - 1, 0)) {
+    return;
+  }
+  videoTime.setBigUint64(4, start);
+  for (const offset of offsets) {
+    const reduction = Math.min(delay, run.getUint32(offset) - 1);
+    run.setUint32(offset, run.getUint32(offset) - reduction);
+    run.setInt32(offset + COMPOSITION_FIELD_OFFSET, run.getInt32(offset + COMPOSITION_FIELD_OFFSET) - delay);
+    delay -= reduction;
+  }
+}
+
+/**
+ * Returns the trun boxes of a moof box, with the decode time of each frame and then that of their end.
+ * @param {Uint8Array} moof
+ */
+function listRuns(moof) {
+  return findBoxes(moof, "traf").map((traf) => {
+    const [header, time, run] = ["tfhd", "tfdt", "trun"].map((type) => findBoxes(traf, type)[0]);
+    const view = createView(run);
+    const sampleSize = view.getUint32(0) === VIDEO_RUN_FLAGS ? VIDEO_SAMPLE_SIZE : AUDIO_SAMPLE_SIZE;
+    const times = [createView(time).getBigUint64(4)];
+    for (let index = 0; index < view.getUint32(4); index++) {
+      times.push(times[index] + BigInt(view.getUint32(FIRST_SAMPLE_OFFSET + index * sampleSize)));
+    }
+    return { trackId: createView(header).getUint32(4), time, run, sampleSize, times };
+  });
+}
+
+/**
+ * Returns the decode time of the last frame of fragments, by track ID.
+ * @param {Uint8Array} fragments
+ */
+export function findLastTimes(fragments) {
+  const runs = findBoxes(fragments, "moof").flatMap(listRuns);
+  return new Map(runs.filter(({ times }) => times.length > 1).map(({ trackId, times }) => [trackId, times[times.length - 2]]));
+}
+
+/**
+ * Removes the frames of fragments up to and including lastTimes from their trun boxes, in place.
+ * @param {Uint8Array} fragments
+ * @param {Map<number, bigint>} lastTimes decode times by track ID
+ */
+export function removeFrames(fragments, lastTimes) {
+  for (const { trackId, time, run, sampleSize, times } of findBoxes(fragments, "moof").flatMap(listRuns)) {
+    // The times of a part may be rounded differently from those of its segment.
+    const limit = (lastTimes.get(trackId) ?? -ROUNDING_TICKS - 1n) + ROUNDING_TICKS;
+    const count = times.slice(0, -1).filter((start) => start <= limit).length;
+    const view = createView(run);
+    let dataOffset = view.getUint32(DATA_FIELD_OFFSET);
+    for (let index = 0; index < count; index++) {
+      dataOffset += view.getUint32(FIRST_SAMPLE_OFFSET + index * sampleSize + 4);
+    }
+    view.setUint32(4, times.length - 1 - count);
+    view.setUint32(DATA_FIELD_OFFSET, dataOffset);
+    run.copyWithin(FIRST_SAMPLE_OFFSET, FIRST_SAMPLE_OFFSET + count * sampleSize);
+    createView(time).setBigUint64(4, times[count]);
+  }
 }
 
 /**

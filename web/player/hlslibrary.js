@@ -2,10 +2,11 @@
 // and the delay, so that they are the same as over the viewer protocol. hls.js does not notice that an fMP4 segment
 // lacks a keyframe, so it is told where to load from at the start and at each change of rendition.
 
-import { parseCues } from "./boxes.js";
+import { delayLeadingVideo, findTimescales, parseCues, startsWithKeyframe } from "./boxes.js";
 import { sleep } from "./damping.js";
 import { skipHole, startPlaying } from "./element.js";
 import { createLoaderClass } from "./hlsloader.js";
+import { OverlapFilter } from "./hlsoverlap.js";
 import { PartPolicy } from "./hlsparts.js";
 import { findStartPosition, formatMultivariant, formatSegmentKey, removeParts } from "./m3u8.js";
 import { Pacer } from "./pacer.js";
@@ -45,6 +46,9 @@ const KEYFRAME_POLL_MS = 250;
 const BUFFER_END_SECONDS = 0.15;
 /** Keeps a seek inside its segment, whose audio may start after its video. */
 const SEEK_MARGIN_SECONDS = 0.1;
+const BACK_BUFFER_SECONDS = 10;
+/** Covers the time between an append and the next removal. */
+const BACK_BUFFER_MARGIN_SECONDS = 3;
 const WATCHDOG_INTERVAL_MS = 500;
 /** Playback has failed if its position stands still while the playlist advances by this many segments. */
 const MAX_STALLED_SEGMENT_COUNT = 10;
@@ -65,11 +69,18 @@ export class LibraryPlayback {
   outcome = new Promise((resolve) => (this.#finish = resolve));
   #variant;
   #parts = new PartPolicy();
+  #overlap = new OverlapFilter();
+  /** @type {number[]} the starts of the segments and parts that begin with a keyframe, from the one that is playing */
+  #keyframeTimes = [];
   /** The last segment that was appended, wholly or in part, with its start on the element's timeline. */
   #last = { number: NaN, start: 0, isComplete: true };
   #endTime = 0;
   /** @type {Map<string, string | ArrayBuffer>} what was loaded ahead of hls.js, by its path */
   #preloaded = new Map();
+  /** @type {Map<number, number>} the media time of the element's time 0, by discontinuity number */
+  #origins = new Map();
+  /** @type {Promise<number[]>} of the latest initialization segment, which hls.js may load along with its media */
+  #timescales = Promise.resolve([]);
   #isPositioning = false;
   #hasStarted = false;
 
@@ -85,13 +96,13 @@ export class LibraryPlayback {
     this.#pacer = new Pacer(video, cues, signal);
     this.#variant = stepDown.chooseIndex(session.variants);
     const hls = new library({
-      loader: createLoaderClass((request, loadSignal) => this.#loadResource(request, loadSignal)),
+      loader: createLoaderClass((request, loadSignal) => this.#prepareResource(request, loadSignal)),
       playlistLoadPolicy: LOAD_POLICY,
       fragLoadPolicy: LOAD_POLICY,
       lowLatencyMode: true, // without it, a blocking reload is sent up to a segment late
       autoStartLoad: false,
       maxLiveSyncPlaybackRate: 1,
-      backBufferLength: 10,
+      backBufferLength: BACK_BUFFER_SECONDS,
       startLevel: this.#variant,
       testBandwidth: false,
     });
@@ -99,6 +110,9 @@ export class LibraryPlayback {
     hls.on(library.Events.MANIFEST_PARSED, () => this.#position(() => this.#prepareStart()));
     hls.on(library.Events.ERROR, (_, { fatal }) => fatal && this.#finish("failed"));
     hls.on(library.Events.FRAG_BUFFERED, (_, { frag, part }) => this.#handleAppend(frag, part));
+    hls.on(library.Events.BUFFER_CREATED, (_, { tracks }) => {
+      Object.values(tracks).forEach(({ buffer }) => this.#overlap.attachBuffer(buffer));
+    });
     cues.restartTimeline();
     this.#collectCues();
     video.addEventListener("ended", () => this.#finish("ended"), { signal });
@@ -158,14 +172,12 @@ export class LibraryPlayback {
   /** Adds the cues that hls.js appends, with their times on the element's timeline. */
   #collectCues() {
     const { library, cues } = this.#context;
-    /** @type {Map<number, number>} the media time of the element's time 0, by discontinuity number */
-    const origins = new Map();
     this.#hls.on(library.Events.INIT_PTS_FOUND, (_, { frag, initPTS, timescale }) => {
-      origins.set(frag.cc, initPTS / timescale);
+      this.#origins.set(frag.cc, initPTS / timescale);
     });
     this.#hls.on(library.Events.BUFFER_APPENDING, (_, { frag, data }) => {
       for (const cue of parseCues(data)) {
-        cues.addCue({ ...cue, time: cue.time - (origins.get(frag.cc) ?? 0) });
+        cues.addCue({ ...cue, time: cue.time - (this.#origins.get(frag.cc) ?? 0) });
       }
     });
   }
@@ -173,6 +185,30 @@ export class LibraryPlayback {
   #prefersParts() {
     const isLowered = this.#variant < this.#session.variants.length - 1;
     return this.#context.settings.mode === "realtime" && !this.#session.isAtCdn && !isLowered;
+  }
+
+  /**
+   * Makes audio the first track of each timeline, since hls.js places all its segments by that one. Video can end far
+   * beyond its segment, at a still picture. And at a discontinuity, Chromium drops a keyframe that precedes the audio.
+   * @param {LoaderContext} request
+   * @param {AbortSignal} signal
+   */
+  async #prepareResource(request, signal) {
+    const { frag, part } = /** @type {Partial<FragmentLoaderContext>} */ (request);
+    const loading = this.#loadResource(request, signal);
+    /** @param {string | ArrayBuffer} body */
+    const viewBytes = (body) => new Uint8Array(/** @type {ArrayBuffer} */ (body));
+    if (frag?.sn === "initSegment") {
+      this.#timescales = loading.then((body) => findTimescales(viewBytes(body))).catch(() => []);
+    } else if (frag) {
+      const fragments = viewBytes(await loading);
+      if (!this.#origins.has(frag.cc)) {
+        delayLeadingVideo(await this.#timescales, fragments);
+      }
+      this.#overlap.recordLoad(frag.sn, Boolean(part));
+      this.#updateBackBuffer(part ?? frag, startsWithKeyframe(fragments));
+    }
+    return loading;
   }
 
   /**
@@ -323,12 +359,29 @@ export class LibraryPlayback {
     if (keyframe.number === this.#last.number) {
       const { BUFFER_FLUSHING } = this.#context.library.Events;
       this.#hls.trigger(BUFFER_FLUSHING, { startOffset: position, endOffset: Infinity, type: null });
+      this.#overlap.forgetFrames();
       this.#endTime = position;
       return Math.max(position + SEEK_MARGIN_SECONDS, video.currentTime);
     }
     // Even if no segment is skipped: from the buffer's end, hls.js may load the previous segment again.
     video.currentTime = position + SEEK_MARGIN_SECONDS;
     return video.currentTime;
+  }
+
+  /**
+   * Removal extends to the next keyframe, so it must stop short of the one that the current frame needs.
+   * @param {Fragment | Part} media that was loaded
+   * @param {boolean} isKeyframe it starts with one
+   */
+  #updateBackBuffer({ start, end }, isKeyframe) {
+    const times = this.#keyframeTimes;
+    if (isKeyframe || times.length === 0) {
+      times.push(start);
+    }
+    while (times[1] < this.#context.video.currentTime - BACK_BUFFER_MARGIN_SECONDS) {
+      times.shift();
+    }
+    this.#hls.config.backBufferLength = Math.max(end - times[0] + BACK_BUFFER_MARGIN_SECONDS, BACK_BUFFER_SECONDS);
   }
 
   /**

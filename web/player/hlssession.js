@@ -129,7 +129,7 @@ export class HlsSession {
 
   /**
    * Returns this session with its current variants and pathways, which needs no token. Rejects with a SessionError.
-   * @param {string} rendition name of the highest one to list, or ""
+   * @param {string} rendition name of the highest one to list, or "" for the stream's highest
    * @param {AbortSignal} signal
    */
   async renew(rendition, signal) {
@@ -138,7 +138,7 @@ export class HlsSession {
       return this;
     }
     const ids = this.#order.filter((id) => id !== CDN_PATHWAY_ID);
-    const target = rendition === "" ? "../index.m3u8" : `../index.m3u8?rendition=${encodeURIComponent(rendition)}`;
+    const target = `../index.m3u8?rendition=${encodeURIComponent(rendition)}`;
     const answer = await this.#race(ids, (id) => new URL(target, this.getPlaylistUrl(0, id)).href, signal);
     const session = new HlsSession(await answer.readText(SILENCE_TIMEOUT_MS), answer.url, this.#listener);
     session.#hasListed = this.#hasListed;
@@ -172,11 +172,13 @@ export class HlsSession {
     if (playlist.endPosition !== this.#playlists[variant]?.endPosition) {
       this.#advancedAt = performance.now();
     }
-    // A relay that takes over, and a CDN's cache, may be slightly behind. An ended playlist may be empty.
-    if (!(playlist.endPosition < this.#playlists[variant]?.endPosition)) {
-      this.#playlists[variant] = playlist;
-    } else if (playlist.text.includes("#EXT-X-ENDLIST")) {
+    // A relay that takes over, and a CDN's cache, may be slightly behind. An ended playlist may have only gaps.
+    const isBehind = playlist.endPosition < this.#playlists[variant]?.endPosition;
+    const hasLostMedia = this.#playlists[variant] && playlist.text.includes("-GAP\n") && !playlist.text.includes("-MAP:");
+    if ((isBehind || hasLostMedia) && playlist.text.includes("#EXT-X-ENDLIST")) {
       throw new SessionError({ code: "ended" });
+    } else if (!isBehind) {
+      this.#playlists[variant] = playlist;
     }
     this.#listener.onPlaylist(this.#playlists[variant]);
     return this.#playlists[variant];

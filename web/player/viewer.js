@@ -35,6 +35,8 @@ const MIN_READ_MS = 200;
 const RETURN_TIMEOUT_MS = 1500;
 /** At the CDN a viewer tries a relay after one to two times this at the latest, which renews its queue ticket of 10 minutes. */
 const TICKET_RENEWAL_MS = 240_000;
+/** A viewer that the relays refuse tries a failed CDN this often, 8 s each: the 10 minutes for which a ticket lasts. */
+const MAX_CDN_FALLBACK_COUNT = 75;
 const MIN_RESUME_BACKOFF_MS = 400;
 const MAX_RESUME_BACKOFF_MS = 1000;
 /**
@@ -69,6 +71,8 @@ export class Viewer {
   #cdnUrl = "";
   /** The same after the CDN has failed, until a relay admits the viewer. It needs no token. */
   #previousCdnUrl = "";
+  /** Returns to previousCdnUrl since a source last delivered a record. */
+  #cdnFallbackCount = 0;
   /** Unix time in milliseconds. */
   #ticketRenewalAt = 0;
   /** @type {string[]} relays to try before the entries */
@@ -123,13 +127,18 @@ export class Viewer {
       } else if (result.code === "queued" && result.cdn) {
         this.#overflow(result.cdn, result);
         cause = "overflow";
-      } else if (result.code === "unauthorized" && this.#previousCdnUrl !== "") {
+      } else if (result.code === "unauthorized" && this.#mayFallBackToCdn()) {
         this.#entrance.recordFailedReturn(result);
         this.#cdnUrl = this.#previousCdnUrl;
+        this.#cdnFallbackCount++;
       } else if (!this.#signal.aborted) {
         await this.#handleRefusal(result);
       }
     }
+  }
+
+  #mayFallBackToCdn() {
+    return this.#previousCdnUrl !== "" && this.#cdnFallbackCount < MAX_CDN_FALLBACK_COUNT;
   }
 
   /** @param {string} cause */
@@ -287,6 +296,7 @@ export class Viewer {
         return "resume";
       }
       this.#lastRecordAt = Date.now();
+      this.#cdnFallbackCount = 0;
       recordCount += record.type === "progress" ? 0 : 1;
       const message = record.type === "session" || record.type === "broadcast" ? this.#handleSession(record) : "";
       if (message !== "") {

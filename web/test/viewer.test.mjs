@@ -328,6 +328,22 @@ test("after an outage, a viewer without a valid credential continues at the CDN"
   assert.equal(requests.at(-1).hostname, "cdn.test");
 });
 
+test("a viewer without a valid credential reports that once the CDN has failed for 10 minutes", async (t) => {
+  let now = 0;
+  t.mock.method(performance, "now", () => now);
+  const setRealTimeout = setTimeout;
+  t.mock.method(globalThis, "setTimeout", (callback, delayMs) => setRealTimeout(callback, delayMs <= 1000 ? 0 : delayMs));
+  const watching = listRequests(t, RELAYS, 1n, (url, count) => {
+    if (url.hostname !== "cdn.test") {
+      return count === 1 ? overflow("queue") : refuse("unauthorized");
+    }
+    now += 8000;
+    return now > 1_200_000 ? respondAsCdn(url, 1) : Promise.reject(new TypeError("offline"));
+  });
+  await assert.rejects(watching);
+  assert.ok(now >= 600_000, `the viewer gave up after ${now} ms`);
+});
+
 test("a resume that one relay refuses is tried at the others", async (t) => {
   const responses = [accept(encodePart(1n, 0, true)), refuse("unauthorized"), accept(encodePart(2n, 0))];
   const requests = await listRequests(t, RELAYS, 2n, respondInTurn(...responses));

@@ -31,6 +31,7 @@ type bufferedSegment struct {
 	captureEnd time.Duration // of the latest chunk
 	isComplete bool
 	isSkipped  bool // never send it live again: a hall has it, or it is too old
+	isLive     bool // a hall has it
 }
 
 // resendBuffer holds a broadcast's unacknowledged segments, and decides what a
@@ -110,10 +111,13 @@ func (b *resendBuffer) applyStatus(status *wire.IngestStatus, cursor *sendCursor
 	}
 	for index := range status.Live.All {
 		if position, isFound := b.findSegment(index); isFound && b.segments[position].isComplete {
-			b.segments[position].isSkipped = true
+			b.segments[position].isSkipped, b.segments[position].isLive = true, true
 		}
 	}
 	for index := range status.Resend.All {
+		if position, isFound := b.findSegment(index); isFound {
+			b.segments[position].isLive = false
+		}
 		if len(cursor.requested) < wire.MaxPendingSegments {
 			cursor.requested = append(cursor.requested, index)
 		}

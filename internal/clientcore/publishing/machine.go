@@ -32,6 +32,8 @@ type Config struct {
 	ResendBuffer time.Duration
 	// AckTimeout is how long a Show that leaves the air waits for a hall to store any further segment.
 	AckTimeout time.Duration
+	// HasInputEnded, if set, reports whether no more media will be captured. The clock must start with the broadcaster.
+	HasInputEnded func() bool
 	// Seed determines the jitter and the order of entries on retries.
 	Seed uint64
 }

@@ -14,6 +14,9 @@ import (
 const (
 	// The backoff applies when no relay gave a hint.
 	minBackoff, maxBackoff = 250 * time.Millisecond, time.Second
+	// An input that has ended attaches a grant that took over lateGrantDelay only after yieldDelay. A later broadcaster
+	// that has waited for the directory too, and has the lower epoch, is on air by then.
+	lateGrantDelay, yieldDelay = 500 * time.Millisecond, 3 * time.Second
 	// wideRaceInterval is the least time between upstream_lost handoffs for the later one to try every candidate.
 	wideRaceInterval = 8 * time.Second
 	// After maxSharedFaultCount refusals, a broadcaster gives TCP reconnectDelay of silence to restore its connection,
@@ -110,6 +113,8 @@ func (m *Machine) advanceRound(now time.Duration) {
 			request.Handoff = m.getMoveReason(now, relay)
 			if m.current != nil {
 				request.Ticket = m.current.session.Ticket
+			} else if m.hasInputEnded() {
+				request.Ladder.EndedInputAge = max(now, time.Millisecond)
 			}
 			m.openAttempt(race.Attempt{Relay: relay, Target: request.FormatTarget(), OpenedAt: now}, request)
 		} else if m.race.HasCandidates() || len(m.race.Attempts) > 0 {
@@ -190,7 +195,14 @@ func (m *Machine) handleGrant(now time.Duration, attempt *Connection, body []byt
 	}
 	m.config.Request.Grant, m.epoch = grant.Grant, grant.Epoch
 	m.closeAttempts()
+	if now > lateGrantDelay && m.hasInputEnded() {
+		now += yieldDelay
+	}
 	m.race.ScheduleRound(now, []string{attempt.Relay}, m.config.Entries) // that relay is known to be up
+}
+
+func (m *Machine) hasInputEnded() bool {
+	return m.config.HasInputEnded != nil && m.config.HasInputEnded()
 }
 
 // isFinal reports whether no retry and no other relay would change refusal. An unknown code may be a proxy's.

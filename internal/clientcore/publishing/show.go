@@ -72,6 +72,9 @@ func (s *Show) newEpoch(renditions []segment.Rendition, terms wire.LadderTerms, 
 // GetEpoch returns the epoch of the next chunk, or 0.
 func (s *Show) GetEpoch() uint32 { return s.current.GetEpoch() }
 
+// GetGrant returns the grant of the epoch of the next chunk, or "".
+func (s *Show) GetGrant() string { return s.current.config.Request.Grant }
+
 // GetFirstNumber is Machine.GetFirstNumber for the epoch of the next chunk.
 func (s *Show) GetFirstNumber() uint64 { return s.current.GetFirstNumber() }
 
@@ -231,6 +234,7 @@ func (s *Show) startUpgrade() {
 func (s *Show) PrepareLadder(renditions []segment.Rendition) {
 	s.CancelLadder()
 	if s.phase == phaseOnAir {
+		s.config.Request.PreviousGrant = s.GetGrant()
 		s.next, s.isUpgrade = s.newEpoch(renditions, wire.LadderTerms{Continues: s.GetEpoch()}, s.GetRelay()), false
 	}
 }

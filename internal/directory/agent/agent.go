@@ -53,7 +53,7 @@ func New(settings config.Node, keys *auth.Keys, logger *slog.Logger) (*Agent, er
 		return nil, fmt.Errorf("data_directory: %w", err)
 	}
 	agent := &Agent{
-		client: newLeaderClient(protocol.NewHTTPClient(keys), settings.Replicas, logger),
+		client: newLeaderClient(keys, settings.Replicas, logger),
 		cache:  newViewCache(settings.DataDirectory), wake: make(chan struct{}, 1),
 		listen: settings.Listen, keys: keys, ticketKeys: newTicketKeyCache(settings.DataDirectory),
 		tokenCheckSlots: make(chan struct{}, maxConcurrentTokenChecks),
@@ -68,7 +68,7 @@ func New(settings config.Node, keys *auth.Keys, logger *slog.Logger) (*Agent, er
 	}
 	agent.cachedView = view
 	agent.Session = NewSession(description, len(settings.Replicas), view, rand.Uint64(), logger)
-	agent.listVoucherRecipients = agent.listMissingVoucherKeys
+	agent.listVoucherRecipients, agent.lacksSignedTrust = agent.listMissingVoucherKeys, keys.LacksSignedTrust
 	agent.enrollmentAuthority = keys.GetEnrollmentAuthority()
 	agent.applyTrust()
 	return agent, nil
@@ -93,10 +93,16 @@ func (a *Agent) ReportNow() {
 
 // OpenBroadcast commits the stream's next epoch and returns its signed grant. It waits through a leader change.
 func (a *Agent) OpenBroadcast(ctx context.Context, stream, token string) (string, error) {
+	return a.ReopenBroadcast(ctx, stream, token, "")
+}
+
+// ReopenBroadcast is OpenBroadcast with wire.IngestRequest.PreviousGrant.
+func (a *Agent) ReopenBroadcast(ctx context.Context, stream, token, previousGrant string) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	var reply protocol.OpenReply
-	err := a.client.callLeader(ctx, protocol.PathOpen, protocol.NewOpenRequest(stream, token), &reply)
+	request, reply := protocol.NewOpenRequest(stream, token), protocol.OpenReply{}
+	request.PreviousGrant = previousGrant
+	err := a.client.callLeader(ctx, protocol.PathOpen, request, &reply)
 	if refusal, ok := errors.AsType[*RefusalError](err); ok && refusal.StatusCode == http.StatusGone {
 		return "", topology.ErrRevoked
 	}
@@ -146,6 +152,7 @@ func (a *Agent) Run(ctx context.Context, reporter topology.Reporter) error {
 	defer cancel()
 	workers.Go(func() { a.runCacheWriter(ctx, a.cachedView) })
 	workers.Go(func() { a.runTicketKeyWriter(ctx) })
+	workers.Go(func() { a.runUpgradeTimeWriter(ctx) })
 	var pauses diagnosis.PauseMonitor
 	workers.Go(func() { pauses.Run(ctx) })
 	reportWithPause := func(includeStreams bool) topology.Report {
@@ -185,6 +192,7 @@ func (a *Agent) runRound(ctx context.Context, reporter topology.Reporter, result
 			if result.err == nil { // first, so that an activated relay never lacks them
 				a.applyTicketKeys(result.reply.TicketKeys)
 				a.renewCertificate(result.reply.Certificates)
+				a.keys.ApplySignedTrust(result.reply.SignedTrust)
 			}
 			outcome := a.HandleReply(time.Now(), result.attempt, &result.reply, result.err)
 			if outcome.HasChanged {

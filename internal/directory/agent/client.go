@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/directory/protocol"
 )
 
@@ -20,6 +21,7 @@ const maxConcurrentCalls = 512
 // search traffic does not grow with the number of waiting broadcasters.
 type leaderClient struct {
 	httpClient *http.Client
+	dialer     protocol.Dialer
 	replicas   []string
 	logger     *slog.Logger
 	callSlots  chan struct{}
@@ -32,8 +34,9 @@ type leaderClient struct {
 	cancelLeader  context.CancelFunc
 }
 
-func newLeaderClient(httpClient *http.Client, replicas []string, logger *slog.Logger) *leaderClient {
-	client := &leaderClient{httpClient: httpClient, replicas: replicas, logger: logger, callSlots: make(chan struct{}, maxConcurrentCalls)}
+func newLeaderClient(keys *auth.Keys, replicas []string, logger *slog.Logger) *leaderClient {
+	client := &leaderClient{replicas: replicas, logger: logger, callSlots: make(chan struct{}, maxConcurrentCalls)}
+	client.httpClient = client.dialer.NewHTTPClient(keys)
 	client.leaderContext, client.cancelLeader = context.WithCancel(context.Background())
 	return client
 }
@@ -119,6 +122,11 @@ func (c *leaderClient) postBody(ctx context.Context, index int, path string, bod
 	defer response.Body.Close()
 	if response.StatusCode == http.StatusOK {
 		return protocol.DecodeBody(response.Body, reply)
+	}
+	var leaderIndex uint
+	var leaderAddress string
+	if _, err := fmt.Sscan(response.Header.Get(protocol.LeaderHeader), &leaderIndex, &leaderAddress); err == nil && leaderIndex < uint(len(c.replicas)) {
+		c.dialer.SetAlternative(c.replicas[leaderIndex], leaderAddress)
 	}
 	text, _ := io.ReadAll(io.LimitReader(response.Body, 1024)) // the status code suffices if this fails
 	message := strings.TrimSpace(string(text))

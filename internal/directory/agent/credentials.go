@@ -39,7 +39,7 @@ func LoadRelayKeys(ctx context.Context, settings config.Node, logger *slog.Logge
 		if settings.Relay.LaunchToken == "" {
 			return nil, errors.New("key_directory has no certificate, and VOKALO_LAUNCH_TOKEN is empty")
 		}
-		client := newLeaderClient(protocol.NewHTTPClient(keys), settings.Replicas, logger)
+		client := newLeaderClient(keys, settings.Replicas, logger)
 		defer client.httpClient.CloseIdleConnections()
 		request := protocol.EnrollRequest{NodeID: settings.ID, Token: settings.Relay.LaunchToken, PublicKey: publicKey}
 		return client.requestCertificate(ctx, request)

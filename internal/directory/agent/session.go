@@ -33,6 +33,8 @@ type Session struct {
 	logger      *slog.Logger
 	// listVoucherRecipients, if set, returns protocol.Heartbeat.VoucherRecipientIDs.
 	listVoucherRecipients func() []string
+	// lacksSignedTrust, if set, is auth.Keys.LacksSignedTrust.
+	lacksSignedTrust func(topology.Trust) bool
 	// enrollmentAuthority is protocol.Heartbeat.EnrollmentAuthority.
 	enrollmentAuthority []byte
 	// These are the fields of protocol.Heartbeat.
@@ -55,9 +57,7 @@ type Session struct {
 	recordedIncarnation        uint64
 	wasActivated, isSuperseded bool
 
-	answeredStreams []topology.StreamReport // see protocol.Heartbeat.PreviousStreams
-	isAdopting      bool                    // as of the latest reply
-
+	previous previousStreamLog
 	search   leaderSearch
 	handover handoverLog
 }
@@ -128,15 +128,17 @@ func (s *Session) makeHeartbeat(reporter topology.Reporter, hasStreams bool) *pr
 		if cached := s.GetView(); cached != nil {
 			heartbeat.CachedRevision, heartbeat.Trust = cached.Revision, cached.Trust
 		}
-		heartbeat.PreviousStreams, heartbeat.ExitedBootIDs, heartbeat.HoldsAddress = s.answeredStreams, s.exitedBootIDs, s.holdsAddress
+		heartbeat.ExitedBootIDs, heartbeat.HoldsAddress = s.exitedBootIDs, s.holdsAddress
 	} else {
 		heartbeat.Revision, heartbeat.TrustGeneration = s.GetView().Revision, s.GetView().Trust.Generation
 	}
-	if s.isAdopting {
-		heartbeat.PreviousStreams = s.answeredStreams
+	if hasStreams && s.description.Role == topology.RoleOrigin {
+		s.previous.recordReport(heartbeat.Report)
 	}
+	heartbeat.PreviousStreams = s.previous.streams
 	s.handover.fillHeartbeat(heartbeat)
 	heartbeat.EnrollmentAuthority = s.enrollmentAuthority
+	heartbeat.NeedsSignedTrust = heartbeat.TrustGeneration > 0 && s.lacksSignedTrust != nil && s.lacksSignedTrust(s.GetView().Trust)
 	if s.listVoucherRecipients != nil {
 		heartbeat.VoucherRecipientIDs = s.listVoucherRecipients()
 	}
@@ -172,9 +174,8 @@ func (s *Session) applyReply(now time.Time, heartbeat *protocol.Heartbeat, reply
 	if heartbeat.HasStreams {
 		s.audiences.Store(new(reply.Audiences))
 	}
-	s.isAdopting = reply.IsAdopting
-	if heartbeat.HasStreams && reply.Activated && !reply.IsAdopting && s.description.Role == topology.RoleOrigin {
-		s.answeredStreams = heartbeat.Report.Streams
+	if reply.Activated && !reply.IsAdopting {
+		s.previous.streams = reply.PendingStreams
 	}
 	s.ladderStreams.Store(new(reply.LadderStreams))
 	s.cues.Store(new(reply.Cues))

@@ -54,8 +54,9 @@ func (m *capacityModel) getLimits(relay Relay, instanceCount int) (share, maxVie
 		return 1, math.Inf(1)
 	}
 	links := m.fixedLinks
-	links.Add(topology.TierCloud, m.runningRate, min(instanceCount, m.rentedCount))
-	links.Add(topology.TierCloud, m.instanceRate, instanceCount-m.rentedCount)
+	// As edges, they leave out ledger.Fleet.MinCentralShare, which no failover reserve covers. An order must not rely on it.
+	links.Add(topology.TierEdge, m.runningRate, min(instanceCount, m.rentedCount))
+	links.Add(topology.TierEdge, m.instanceRate, instanceCount-m.rentedCount)
 	shares := ledger.GetShares(relay.getTier(), links.ComputeFleet(ledger.DefaultReserveFactor))
 	return shares[ledger.PriorityCrowd], links.ComputeMaxViewerRate(relay.getTier(), relay.LinkRate, ledger.DefaultReserveFactor)
 }
@@ -118,4 +119,21 @@ func (m *capacityModel) countInstances(demand float64) int {
 	return sort.Search(math.MaxInt32, func(count int) bool {
 		return m.estimateCapacity(count) >= demand+m.largestViewerLoad
 	})
+}
+
+// limitCount returns count within quota, or 0 if so few instances would limit the central relays by more than they add.
+func (m *capacityModel) limitCount(count, quota int) int {
+	if count = min(count, quota); m.estimateCapacity(count) < minCapacityRatio*m.estimateCapacity(0) {
+		return 0
+	}
+	return count
+}
+
+// countKeptInstances is countInstances, but 0 if limitCount is. Instances beyond the quota stay while they are needed.
+func (m *capacityModel) countKeptInstances(demand float64, quota int) int {
+	count := m.countInstances(demand)
+	if m.limitCount(count, max(quota, m.rentedCount)) == 0 {
+		return 0
+	}
+	return count
 }

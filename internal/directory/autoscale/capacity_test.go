@@ -1,9 +1,11 @@
 package autoscale_test
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/vokalo-live/vokalo/internal/directory/autoscale"
 	"github.com/vokalo-live/vokalo/internal/relay/ledger"
@@ -62,10 +64,14 @@ func TestReportedLinkRateCorrectsALowSetting(t *testing.T) {
 		c.runFor(60, 1000)
 		c.settings.InstanceRate = configuredRate
 		c.changeLeader()
-		c.runFor(300, 6000)
+		c.runFor(10, 6000) // until the first order boots, only the setting tells its rate
+		launchCount := c.actionCounts[autoscale.Launch]
+		if c.runFor(290, 6000); c.actionCounts[autoscale.Launch] != launchCount {
+			t.Errorf("%d instances were launched with a configured rate of %g, expected only the first %d", c.actionCounts[autoscale.Launch], configuredRate, launchCount)
+		}
 		activeCounts = append(activeCounts, c.countRelays(autoscale.Active))
 	}
-	if activeCounts[1] < activeCounts[0] || activeCounts[1] > activeCounts[0]+1 { // scale-in has a larger margin
+	if activeCounts[1] != activeCounts[0] {
 		t.Errorf("%d relays remain with a tenth of the instances' link rate configured, expected %d", activeCounts[1], activeCounts[0])
 	}
 }
@@ -163,5 +169,39 @@ func TestNoInstanceIsOrderedIfTheQuotaWouldLowerTheCapacity(t *testing.T) {
 	c.runFor(4, 0)
 	if count := c.actionCounts[autoscale.Launch]; count != 0 {
 		t.Errorf("%d instances were launched, each of which limits every central relay to its own rate", count)
+	}
+}
+
+func TestInstancesThatLowerTheCapacityAreDrained(t *testing.T) {
+	c := newCluster(t, autoscale.Settings{}, makeBehavior(2, 5))
+	c.runFor(10, 2*ownedCapacity)
+	c.requireInstanceCount(2, 2)
+	c.afterReports = func() { // the instances turn out to be small beside the owned relays
+		for _, observed := range c.state.Observe().Relays {
+			c.state.UpdateRelay(observed.ID, func(relay *autoscale.Relay) {
+				if relay.LinkRate = c.settings.InstanceRate; !relay.Cloud {
+					relay.Central, relay.LinkRate, relay.Limit = true, 100*c.settings.InstanceRate, 40*c.settings.InstanceRate
+					relay.Queued = 100 * c.settings.InstanceRate
+				}
+			})
+		}
+	}
+	c.runFor(60, 0)
+	c.requireInstanceCount(0, 0)
+}
+
+func TestInstanceWithoutRecordDoesNotDelayItsReplacement(t *testing.T) {
+	c := newCluster(t, autoscale.Settings{DisableForecast: true}, makeBehavior(5, -1))
+	if err := c.Launch(t.Context(), "auto-lost-1"); err != nil {
+		t.Fatal(err)
+	}
+	for range 15 * time.Second / autoscale.PlanInterval {
+		c.advanceRelays()
+		for _, action := range c.planner.Plan(c.getTime(), c.state.Observe(), c.getInventory()) {
+			c.planner.CompleteAction(c.getTime(), action, errors.New("a restored directory bars no instance without a record"))
+		}
+		if booting := c.planner.Status().Booting; c.elapsed > 11*time.Second && len(booting) > 0 {
+			t.Fatalf("after %v, %+v counts as booting", c.elapsed, booting)
+		}
 	}
 }

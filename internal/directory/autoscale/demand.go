@@ -32,6 +32,8 @@ type totals struct {
 	viewerDemand           float64
 	viewerCount            int
 	relayCount, freshCount int
+	// silentRentedCount is the number of managed instances without a fresh report.
+	silentRentedCount int
 }
 
 func (r Relay) isFresh() bool { return r.Reported && r.ReportAge <= maxReportAge }
@@ -46,6 +48,9 @@ func sumReports(relays []Relay, isManaged func(id string) bool) totals {
 		}
 		t.relayCount++
 		if !relay.isFresh() {
+			if isManaged(relay.ID) {
+				t.silentRentedCount++
+			}
 			if relay.Reported && relay.ReportAge < silentLoadLifetime {
 				t.silentLoad += relay.Reserved + relay.Deficit
 			}
@@ -78,4 +83,10 @@ func sumReports(relays []Relay, isManaged func(id string) bool) totals {
 
 func (t totals) isComplete() bool {
 	return t.freshCount > 0 && float64(t.freshCount) >= minFreshShare*float64(t.relayCount)
+}
+
+// hasOwnedReports reports whether the totals would be complete without the silent instances. The leader is then not cut off.
+func (t totals) hasOwnedReports() bool {
+	t.relayCount -= t.silentRentedCount
+	return t.isComplete()
 }

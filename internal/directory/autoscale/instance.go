@@ -18,6 +18,8 @@ const (
 	// disappearanceTimeout is how long an activated instance must be both
 	// unlisted and silent before its record is removed.
 	disappearanceTimeout = time.Minute
+	// registrationTimeout is how long a running instance may take to register with a restored directory.
+	registrationTimeout = 10 * time.Second
 	// maxBootTime bars an instance when no boot has ever been seen to finish.
 	maxBootTime = 10 * time.Minute
 )
@@ -179,6 +181,7 @@ func (p *Planner) classifyInstances(now time.Time, instances []*instance) fleet 
 			f.serving = append(f.serving, i)
 		case phase == Draining && i.record.isFresh() && (i.record.AutomaticDrain || i.pendingAction == Drain):
 			f.draining = append(f.draining, i)
+		case phase == "" && IsLaunchedID(i.id) && age > registrationTimeout: // without a record it cannot enrol
 		case phase == Ordered && age > deadline:
 			f.overdue = append(f.overdue, i)
 		case phase == Ordered && !i.launchFailed,

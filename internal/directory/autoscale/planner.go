@@ -85,6 +85,9 @@ func (p *Planner) Plan(now time.Time, observation Observation, inventory Invento
 	instances := p.updateInstances(now, observation.Relays, inventory)
 	for _, i := range instances {
 		if mayHaveClients := observation.IsUnconfirmed && i.record.Phase == "" && i.state != provider.Dead; mayHaveClients {
+			if IsLaunchedID(i.id) {
+				i.firstSeenAt = now // it cannot register yet
+			}
 			continue
 		}
 		if kind, reason := p.planLifecycle(now, i, inventory.ListedAt); kind != "" {
@@ -164,7 +167,7 @@ func (p *Planner) trackCompleteness(now time.Time, t totals) bool {
 		return true
 	}
 	p.completeSince, p.incompleteSince = time.Time{}, cmp.Or(p.incompleteSince, now)
-	return t.freshCount > 0 && now.Sub(p.incompleteSince) >= incompleteTimeout
+	return t.hasOwnedReports() || t.freshCount > 0 && now.Sub(p.incompleteSince) >= incompleteTimeout
 }
 
 // hasCompleteReports reports whether reports have been complete for duration.
@@ -195,10 +198,7 @@ func (p *Planner) planCapacity(now time.Time, t totals, observation Observation,
 	lead := p.boots.getDeadline()
 	need, source := p.estimateNeed(now, t, t.estimateCalendarDemand(now, sales, catalog, lead))
 	p.status.NeededCount, p.status.Quota = capacity.countInstances(need), p.settings.Quota
-	target := min(p.status.NeededCount, p.settings.Quota)
-	if capacity.estimateCapacity(target) < minCapacityRatio*capacity.estimateCapacity(0) {
-		target = 0 // a few small instances limit the central relays by more than they add
-	}
+	target := capacity.limitCount(p.status.NeededCount, p.settings.Quota)
 	p.status.TargetCount = target
 	reason := fmt.Sprintf("%s is %.0f Mbit/s and owned capacity is %.0f Mbit/s, so the target is %d instances",
 		source, need*8/1e6, t.fixedCapacity*8/1e6, target)
@@ -212,12 +212,12 @@ func (p *Planner) planCapacity(now time.Time, t totals, observation Observation,
 	p.needs.addSample(now, keptNeed, cancelDelay)
 	p.demands.addSample(now, t.demand+t.silentLoad, scaleInDelay)
 	if p.hasCompleteReports(now, cancelDelay) {
-		keptCount := capacity.countInstances(p.needs.getMaximumSince(now.Add(-cancelDelay)))
+		keptCount := capacity.countKeptInstances(p.needs.getMaximumSince(now.Add(-cancelDelay)), p.settings.Quota)
 		p.cancelBoots(now, f, keptCount-servingCount, reason)
 	}
 	if p.hasCompleteReports(now, scaleInDelay) && !calendar.isUnknown {
 		keptNeed = max(keptNeed, p.demands.getMaximumSince(now.Add(-scaleInDelay))*scaleInMargin)
-		p.startDrains(now, t, f, len(f.serving)-capacity.countInstances(keptNeed), reason)
+		p.startDrains(now, t, f, len(f.serving)-capacity.countKeptInstances(keptNeed, p.settings.Quota), reason)
 	}
 }
 

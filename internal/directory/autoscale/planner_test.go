@@ -286,3 +286,16 @@ func TestUnconfirmedDirectoryLeavesUnrecordedInstancesRunning(t *testing.T) {
 		t.Errorf("after the confirmation the actions are %+v, expected one bar", actions)
 	}
 }
+
+func TestSilentFleetIsReplacedAtOnceWhileOwnedRelaysReport(t *testing.T) {
+	c := newCluster(t, autoscale.Settings{}, makeBehavior(40, 40))
+	c.addSale(150, 3600, 2*ownedCapacity)
+	c.runFor(140, baseDemand)
+	for _, instance := range c.ledger.ListInstances() {
+		c.silent[instance.ID] = true
+	}
+	c.runFor(6, baseDemand)
+	if count := c.countRelays(autoscale.Ordered); count < c.planner.Status().TargetCount {
+		t.Errorf("6 s after %d instances fell silent, %d are ordered, expected %d", len(c.silent), count, c.planner.Status().TargetCount)
+	}
+}

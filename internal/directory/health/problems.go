@@ -27,6 +27,8 @@ type Cluster struct {
 	Nodes  []admin.Node
 	// IsNewTerm: nodes that have not reported may still be searching for this leader.
 	IsNewTerm bool
+	// RestartedNodeIDs have a process that is heard, and whose activation this leader defers for the recorded one.
+	RestartedNodeIDs []string
 	// StaleNodeIDs are the live nodes whose latest report is overdue, or came from a process that has disconnected.
 	StaleNodeIDs []string
 	// UnheldGroupCount is the number of groups without a live holder.
@@ -106,7 +108,7 @@ func (l *problemList) checkReplicas(replicas []admin.Replica) {
 
 // isDown reports whether node should send heartbeats and does not.
 func (c Cluster) isDown(node *admin.Node) bool {
-	return node.IsInService() && !node.Live && (node.LastReport != nil || !c.IsNewTerm)
+	return node.IsInService() && !node.Live && (node.LastReport != nil || !c.IsNewTerm && !slices.Contains(c.RestartedNodeIDs, node.ID))
 }
 
 func (l *problemList) checkShards(cluster Cluster) {

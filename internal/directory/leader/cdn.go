@@ -3,6 +3,7 @@ package leader
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
@@ -63,3 +64,6 @@ func combineCDNCopies(relays []*Session) *topology.CDNCopies {
 	combined.Streams = slices.Compact(combined.Streams)
 	return &combined
 }
+
+// nominalFillerMargin covers the age of a hint, and the error of a capture time.
+const nominalFillerMargin = time.Minute

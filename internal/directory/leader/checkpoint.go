@@ -3,7 +3,6 @@ package leader
 import (
 	"encoding/json"
 	"fmt"
-	"math"
 	"sync"
 	"time"
 
@@ -27,10 +26,17 @@ var errRegistering = fmt.Errorf("%w: the nodes are registering with the restored
 // CheckpointEncoder returns protocol.HeartbeatReply.Checkpoint. It takes Tracker.Lock itself.
 type CheckpointEncoder func() (json.RawMessage, error)
 
-// checkpointCache holds the encoders of one checkpoint, by base version.
+// checkpointCache holds the encoders of one checkpoint.
 type checkpointCache struct {
 	id       topology.CheckpointID
-	encoders map[uint64]CheckpointEncoder
+	encoders map[checkpointVariant]CheckpointEncoder
+}
+
+// checkpointVariant is what the content of a checkpoint depends on, of an origin's report.
+type checkpointVariant struct {
+	base                 uint64
+	missingDeletions     topology.VersionSpan
+	acceptsDeletionPages bool
 }
 
 // PrepareCheckpoint returns the encoder of what an origin's checkpoint lacks, or nil if it is current. It follows an
@@ -41,15 +47,15 @@ func (t *Tracker) PrepareCheckpoint(replicated *state.State, stored *topology.Ch
 		return nil
 	}
 	lacksFields := replicated.IsUpgraded() && !stored.IsMergeable && stored.SavedVersion != 0 // upgraded from release 5e76e0c
-	if stored.CheckpointID == current && !lacksFields && !replicated.NeedsVersion3Fields(*stored) {
+	variant := checkpointVariant{replicated.FindCheckpointBase(*stored), replicated.FindMissingDeletions(*stored), stored.AcceptsDeletionPages}
+	if stored.CheckpointID == current && !lacksFields && !replicated.NeedsVersion3Fields(*stored) && variant.missingDeletions.IsEmpty() {
 		return nil
 	}
 	if cache.id != current {
-		*cache = checkpointCache{id: current, encoders: map[uint64]CheckpointEncoder{}}
+		*cache = checkpointCache{id: current, encoders: map[checkpointVariant]CheckpointEncoder{}}
 	}
-	base := replicated.FindCheckpointBase(*stored)
-	if cache.encoders[base] == nil {
-		cache.encoders[base] = sync.OnceValues(func() (json.RawMessage, error) {
+	if cache.encoders[variant] == nil {
+		cache.encoders[variant] = sync.OnceValues(func() (json.RawMessage, error) {
 			checkpoint, err := replicated.MakeCheckpoint(t.Lock, *stored)
 			if err != nil {
 				return nil, err
@@ -57,7 +63,7 @@ func (t *Tracker) PrepareCheckpoint(replicated *state.State, stored *topology.Ch
 			return json.Marshal(checkpoint)
 		})
 	}
-	return cache.encoders[base]
+	return cache.encoders[variant]
 }
 
 // checkStoredCheckpoint fails if this leader may be deposed, so that the origin asks the other replicas.
@@ -166,26 +172,6 @@ func (t *Tracker) findSavedShardVersion(replicated *state.State, nodes []*state.
 		return 0
 	}
 	return replicated.PendingShardVersion
-}
-
-// planPruning returns state.Maintenance.ErasedVersion.
-func (t *Tracker) planPruning(replicated *state.State, nodes []*state.Node) uint64 {
-	erasedVersion, originCount := uint64(math.MaxUint64), 0
-	for _, node := range nodes {
-		if node.Role != topology.RoleOrigin || node.Shard >= replicated.ShardCount {
-			continue
-		}
-		stored := t.sessions[node.ID].Report.Checkpoint
-		if stored == nil || !stored.IsMergeable { // it would replace its deletions by the directory's
-			return 0
-		}
-		erasedVersion = min(erasedVersion, stored.ErasedVersion)
-		originCount++
-	}
-	if originCount < len(topology.Halls)*replicated.ShardCount || !replicated.CanPruneDeletions(erasedVersion) {
-		return 0
-	}
-	return erasedVersion
 }
 
 // CheckpointCopies counts the origins that store checkpoints, those that have saved a version, and the live ones that have not.

@@ -75,7 +75,7 @@ func (b *CueBoard) Post(replicated *state.State, stream, data string, now time.T
 		b.byStream[stream] = cues
 	}
 	if count := len(cues.posted); count > 0 {
-		if latest := cues.posted[count-1]; latest.Data == data && now.Sub(latest.postedAt) < cueRetryWindow {
+		if latest := cues.posted[count-1]; latest.Data == data && latest.showEpoch >= cues.minEpoch && now.Sub(latest.postedAt) < cueRetryWindow {
 			return latest, nil
 		}
 	}
@@ -108,10 +108,36 @@ func (b *CueBoard) findCues(replicated *state.State, stream string) *streamCues 
 	return cues
 }
 
-// dropBelow drops the cues of the epochs below minEpoch, whose shows have ended.
+// dropBelow drops the cues of the epochs below minEpoch, whose shows have ended. An unsent one is only withheld, since a
+// gateway may yet report that it was posted after the end.
 func (c *streamCues) dropBelow(minEpoch uint32) {
 	c.minEpoch = max(c.minEpoch, minEpoch)
-	c.posted = slices.DeleteFunc(c.posted, func(posted *PostedCue) bool { return posted.showEpoch < minEpoch })
+	c.posted = slices.DeleteFunc(c.posted, func(posted *PostedCue) bool { return posted.isSent && posted.showEpoch < minEpoch })
+}
+
+// applyEnds gives the unsent cues that were posted after one of a gateway's ends to the next show.
+func (b *CueBoard) applyEnds(ends map[string]topology.RecentEnd, now time.Time) {
+	for stream, end := range ends {
+		if cues := b.byStream[stream]; cues != nil {
+			for _, posted := range cues.posted {
+				if !posted.isSent && now.Sub(posted.postedAt) < end.Age {
+					posted.showEpoch = max(posted.showEpoch, end.Epoch+1)
+				}
+			}
+		}
+	}
+}
+
+// dropOvertaken drops the withheld cues that precede one which is about to be sent, and returns the cues to offer.
+func (c *streamCues) dropOvertaken() []*PostedCue {
+	isWithheld := func(posted *PostedCue) bool { return posted.showEpoch < c.minEpoch }
+	end := len(c.posted)
+	for end > 0 && isWithheld(c.posted[end-1]) {
+		end--
+	}
+	offered := slices.DeleteFunc(slices.Clone(c.posted[:end]), isWithheld)
+	c.posted = slices.Concat(offered, c.posted[end:])
+	return offered
 }
 
 // expire drops the cues that a sent one has replaced, after cueRetention.
@@ -135,6 +161,7 @@ func (b *CueBoard) TakeCues(replicated *state.State, gateway *Session, now time.
 	if len(b.byStream) == 0 {
 		return nil
 	}
+	b.applyEnds(gateway.Report.RecentEnds, now)
 	cuesByStream := map[string][]cue.Cue{}
 	for stream, ingest := range gateway.scanIngests {
 		if ingest == nil || !ingest.AcceptsCues {
@@ -183,8 +210,8 @@ func (c *streamCues) takeUnconfirmed(report *topology.IngestReport) (offered []c
 		c.posted = c.posted[index+1:]
 	}
 	c.dropBelow(report.EndedEpoch + 1)
-	lastID := report.CueID
-	for index, posted := range c.posted {
+	lastID, candidates := report.CueID, c.dropOvertaken()
+	for index, posted := range candidates {
 		if !posted.isSent {
 			if !cue.IsAfter(posted.ID, lastID) {
 				posted.ID = c.issuer.IssueIDAfter(lastID)
@@ -193,7 +220,7 @@ func (c *streamCues) takeUnconfirmed(report *topology.IngestReport) (offered []c
 		}
 		next := posted.Cue
 		next.IsRepeat, next.Epoch = posted.showEpoch < report.Epoch, report.Epoch
-		if cue.IsAfter(next.ID, lastID) && (!next.IsRepeat || index == len(c.posted)-1) {
+		if cue.IsAfter(next.ID, lastID) && (!next.IsRepeat || index == len(candidates)-1) {
 			offered, lastID = append(offered, next), next.ID
 		}
 	}

@@ -163,6 +163,20 @@ func TestUnsentCueOfAnEndedShowIsDropped(t *testing.T) {
 	}
 }
 
+func TestCueFromAfterTheEndEntersTheNextShow(t *testing.T) {
+	for age, expectedCount := range map[time.Duration]int{2 * time.Second: 1, time.Second / 2: 0} {
+		f := newCueFixture()
+		f.postCue(`{"title":"mug"}`)
+		f.ingest.Epoch, f.ingest.EndedEpoch = 2, 1
+		f.takeCues() // the next show's gateway reports first
+		previous := &Session{Report: topology.Report{RecentEnds: map[string]topology.RecentEnd{"shop": {Epoch: 1, Age: age}}}}
+		f.TakeCues(cueState, previous, cueTime.Add(time.Second))
+		if cues := f.takeCues(); len(cues) != expectedCount {
+			t.Errorf("after an end %v before a report 1 s after the cue, the next show got %v", age, cues)
+		}
+	}
+}
+
 func TestChangedIngestsReplaceTheReportOfStreams(t *testing.T) {
 	f := newCueFixture()
 	f.postCue("{}")

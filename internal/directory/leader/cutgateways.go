@@ -10,6 +10,9 @@ const (
 	// maxCutDuration is how long a silent gateway holds back the window of its shows. Together they cover the 2 minutes
 	// for which a broadcaster stays at a gateway that stores nothing.
 	maxCutDuration = 90 * time.Second
+	// maxSiteCutDuration replaces it while no relay outside the site is heard, so that no broadcaster there can return.
+	// It is bounded since the same silence follows a power loss of a cluster's only edge.
+	maxSiteCutDuration = time.Hour
 	// cutDetectionDelay covers the time from a gateway's last heartbeat until the origins report its streams' lost input.
 	cutDetectionDelay = 10 * time.Second
 )
@@ -18,8 +21,17 @@ const (
 // still have broadcasters. One that has not reported in this term is silent since its start.
 type cutGateways map[string]*Session
 
+func (s *Session) isOutsideSite() bool {
+	return s.node.Role == topology.RoleRelay && s.node.Tier != topology.TierCentral
+}
+
 func (t *Tracker) copyCutGateways(now time.Duration) cutGateways {
-	gateways := cutGateways{}
+	gateways, outsideLimit := cutGateways{}, maxSiteCutDuration
+	for _, session := range t.sessions {
+		if session.isOutsideSite() && !session.IsOverdue(now) {
+			outsideLimit = maxCutDuration
+		}
+	}
 	for id, session := range t.sessions {
 		if !session.IsOverdue(now) || session.node.Role != topology.RoleRelay {
 			continue
@@ -27,7 +39,11 @@ func (t *Tracker) copyCutGateways(now time.Duration) cutGateways {
 		if session.hasExited == nil { // later, either end closes a connection that is only silent
 			session.hasExited = new(session.HasDisconnected())
 		}
-		if !*session.hasExited && now-session.HeardAt < maxCutDuration {
+		limit := maxCutDuration
+		if session.isOutsideSite() {
+			limit = outsideLimit
+		}
+		if !*session.hasExited && now-session.HeardAt < limit {
 			gateways[id] = new(*session)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/directory/state"
+	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 // saveIntervalPerEvent spaces out the saves of a long queue, since an origin rewrites its whole checkpoint for each.
@@ -30,4 +31,44 @@ func (t *Tracker) PlanEventQueue(replicated *state.State, receivers []string, no
 		return nil
 	}
 	return &state.ShowUpdate{Receivers: receivers, SavesEvents: savesEvents}
+}
+
+// listPendingStreams returns protocol.HeartbeatReply.PendingStreams for an origin. The same reply brings its checkpoint up to date.
+func (s *Session) listPendingStreams(replicated *state.State, previous []topology.StreamReport) (pending []topology.StreamReport) {
+	if len(previous) == 0 || !s.hasStreams {
+		return previous
+	}
+	hasUnsavedEnd := make(map[string]bool, len(previous))
+	for _, report := range previous {
+		hasUnsavedEnd[report.Stream] = false
+	}
+	for _, event := range replicated.ListUnsavedEvents() {
+		if _, isListed := hasUnsavedEnd[event.Stream]; isListed && event.Type == state.EventEnded {
+			hasUnsavedEnd[event.Stream] = true
+		}
+	}
+	for _, report := range previous {
+		id := replicated.Streams[report.Stream].Show
+		_, isOpen := replicated.Shows[report.Stream]
+		awaitsEnd := id != 0 && id <= report.Epoch && (isOpen || s.endedEpochs[report.Stream] >= id)
+		if awaitsEnd || hasUnsavedEnd[report.Stream] || isUnadopted(replicated, report) {
+			pending = append(pending, report)
+		}
+	}
+	return pending
+}
+
+// isUnadopted reports whether an earlier directory had the show of report, and this one has had none of that stream, as
+// when its shard was cut off during the restore.
+func isUnadopted(replicated *state.State, report topology.StreamReport) bool {
+	return report.Show != 0 && report.Epoch <= replicated.InheritedEpochBound &&
+		(replicated.Streams[report.Stream].Show == 0 || hasOnlyNewGrants(replicated, report.Stream))
+}
+
+// hasOnlyNewGrants reports whether a restored directory has named the stream's show by a grant of its own, and that
+// show has not begun. An operator's end has closed any earlier one.
+func hasOnlyNewGrants(replicated *state.State, name string) bool {
+	stream, bound := replicated.Streams[name], replicated.InheritedEpochBound
+	_, isOpen := replicated.Shows[name]
+	return !isOpen && bound != 0 && bound < stream.Show && stream.Show <= stream.Epoch && replicated.Terminated[name].Epoch < bound
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/directory/protocol"
@@ -61,8 +62,13 @@ func (t *Tracker) AnswerHeartbeat(replicated *state.State, role topology.Role, h
 				session.inheritedCues, session.firstHeardAt = heartbeat.RecentCues, now
 			}
 			t.RecordHeartbeat(node, heartbeat.Revision, heartbeat.Report, heartbeat.HasStreams, now)
-			if replicated.IsAdopting {
-				t.GetSession(node).previousStreams = heartbeat.PreviousStreams
+			if session := t.GetSession(node); replicated.IsAdopting {
+				session.previousStreams = heartbeat.PreviousStreams
+			} else if role == topology.RoleOrigin {
+				reply.PendingStreams = session.listPendingStreams(replicated, heartbeat.PreviousStreams)
+				session.previousStreams = slices.DeleteFunc(slices.Clone(reply.PendingStreams), func(report topology.StreamReport) bool {
+					return !isUnadopted(replicated, report)
+				})
 			}
 		}
 		if role == topology.RoleOrigin {

@@ -78,7 +78,6 @@ func (t *Tracker) PlanMaintenance(replicated *state.State, now time.Duration) st
 	maintenance.SavedShardVersion = t.findSavedShardVersion(replicated, nodes)
 	maintenance.Moves = t.planMoves(replicated, input, now)
 	t.settled = maintenance.IsEmpty()
-	maintenance.ErasedVersion = t.planPruning(replicated, nodes)
 	t.sumBatch()
 	t.indexLoads(nodes, now)
 	maintenance.IdleStreams = t.listIdleStreams(replicated, now)

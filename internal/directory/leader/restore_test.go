@@ -155,3 +155,69 @@ func TestUpgradedOriginGetsTheFieldsOfVersion3(t *testing.T) {
 		t.Error("the origin gets no whole checkpoint")
 	}
 }
+
+func TestStreamIsPendingUntilItsEndIsSavedOrDelivered(t *testing.T) {
+	for _, command := range []state.Command{
+		{UpdateShows: &state.ShowUpdate{Receivers: []string{"hook"}, SavesEvents: true}},
+		{RecordDelivery: &state.EventDelivery{Receiver: "hook", Next: 2}},
+	} {
+		f := startShow(t)
+		requirePending := func(stage string, expected bool) {
+			reply, err := f.sendHeartbeat(topology.RoleOrigin, protocol.Heartbeat{
+				NodeID: "a", BootID: 1, Report: *makeInputReport(0, false, 1), HasStreams: true,
+				PreviousStreams: []topology.StreamReport{{Stream: "shop", Epoch: 1, Show: 1}},
+			})
+			if err != nil || (len(reply.PendingStreams) > 0) != expected {
+				t.Errorf("%s, pending_streams is %+v with error %v", stage, reply.PendingStreams, err)
+			}
+		}
+		requirePending("while the show is open", true)
+		update := f.tracker.PlanShows(f.state, time.Minute, f.now, time.Time{})
+		update.Receivers = []string{"hook"}
+		f.state.Apply(state.Command{UpdateShows: &update})
+		requirePending("while its end is queued", true)
+		f.state.Apply(command)
+		requirePending("once its end is safe", false)
+	}
+}
+
+func TestRestoreEndsTheShowBeforeTheOneOnAir(t *testing.T) {
+	f := restoreDirectory(t)
+	f.activateOrigin("a", lostCheckpoint.CheckpointID)
+	f.activateOrigin("b", lostCheckpoint.CheckpointID)
+	for ; !f.isRelayAnswered(900); f.now += leader.MaintenanceInterval {
+		f.state.Apply(state.Command{Maintain: new(f.tracker.PlanMaintenance(f.state, f.now))})
+	}
+	f.setStoredInput(7, 7, 6)
+	f.reports[0].Checkpoint = &topology.CheckpointReport{CheckpointID: f.state.Lineage.CheckpointID}
+	f.sendHeartbeat(topology.RoleOrigin, protocol.Heartbeat{
+		NodeID: "a", BootID: 1, PreviousStreams: []topology.StreamReport{{Stream: "shop", Epoch: 6, Show: 5}},
+	})
+	f.expectEvents(time.Minute,
+		"stream.started opened show=5 epoch=6", "stream.ended publisher show=5 epoch=6", "stream.started opened show=7 epoch=7")
+}
+
+func TestShardThatMissedTheAdoptionEndsItsShows(t *testing.T) {
+	f := newShowFixture(t)
+	f.state.InheritedEpochBound = 101_000
+	f.setInput(0, false, 6)
+	heartbeat := protocol.Heartbeat{NodeID: "a", BootID: 1, PreviousStreams: []topology.StreamReport{{Stream: "shop", Epoch: 6, Show: 5}}}
+	f.sendHeartbeat(topology.RoleOrigin, heartbeat)
+	f.expectEvents(time.Minute, "stream.started opened show=5 epoch=6", "stream.ended publisher show=5 epoch=6")
+	if reply, err := f.sendHeartbeat(topology.RoleOrigin, heartbeat); err != nil || len(reply.PendingStreams) > 0 {
+		t.Errorf("after the delivery, pending_streams is %+v with error %v", reply.PendingStreams, err)
+	}
+}
+
+func TestNewGrantDoesNotHideTheShowOfAMissingShard(t *testing.T) {
+	f := newShowFixture(t)
+	f.state.InheritedEpochBound = 101_000
+	f.issueGrant(101_001)
+	f.setStoredInput(101_001, 101_001, 0)
+	heartbeat := protocol.Heartbeat{NodeID: "a", BootID: 1, PreviousStreams: []topology.StreamReport{{Stream: "shop", Epoch: 6, Show: 5}}}
+	f.sendHeartbeat(topology.RoleOrigin, heartbeat)
+	f.expectEvents(time.Minute,
+		"stream.started opened show=5 epoch=6", "stream.ended publisher show=5 epoch=6", "stream.started opened show=101001 epoch=101001")
+	f.setInput(0, false, 101_001)
+	f.expectEvents(time.Minute, "stream.ended publisher show=101001 epoch=101001")
+}

@@ -29,6 +29,8 @@ type inputReport struct {
 	cutGateway string // see topology.StreamReport
 	// isCurrent: isLive holds for an origin whose report cannot be stale. wasOpen: the previous directory had its show open.
 	isCurrent, wasOpen bool
+	// earlierShow, unless 0, preceded storedShow, and the previous directory may not have sent its end. earlierEpoch is of it.
+	earlierShow, earlierEpoch uint32
 }
 
 // showTimer measures how long a show has had neither input nor a new grant.
@@ -60,9 +62,6 @@ func (t *Tracker) copyOriginReports(replicated *state.State, now time.Duration) 
 		if !session.IsLive(now) {
 			isAwaited = isAwaited || node.Alive
 			continue
-		}
-		if !replicated.IsAdopting {
-			session.previousStreams = nil
 		}
 		reports.isShardCurrent[node.Shard] = reports.isShardCurrent[node.Shard] || session.liveSince <= reports.currentSince
 		reports.sessions = append(reports.sessions, *session)
@@ -112,6 +111,16 @@ func (r *originReports) mergeInputs() map[string]inputReport {
 			inputs[name] = input
 		}
 	}
+	for _, session := range r.sessions {
+		for _, report := range session.previousStreams {
+			input, show := inputs[report.Stream], cmp.Or(report.Show, report.Epoch)
+			isEarlier := report.Epoch < input.epoch && show < cmp.Or(input.storedShow, input.epoch)
+			if isEarlier && (input.earlierShow == 0 || show < input.earlierShow) {
+				input.earlierShow, input.earlierEpoch = show, report.Epoch
+				inputs[report.Stream] = input
+			}
+		}
+	}
 	return inputs
 }
 
@@ -155,6 +164,7 @@ func (t *Tracker) PlanShows(
 			isShardHeard: input.isLive || reports.isShardHeard[replicated.FindStreamShard(name)],
 		}
 		situation.show, situation.isOpen = replicated.Shows[name]
+		situation.mayAdopt = stream.Show == 0 || (input.wasOpen || input.earlierShow != 0) && hasOnlyNewGrants(replicated, name)
 		// A hall that returns from a pause still reports the input that it had before.
 		if input.isLive && !input.isCurrent {
 			isRecoveryInDoubt := situation.show.IsInterrupted && reports.isShardCurrent[replicated.FindStreamShard(name)]
@@ -196,6 +206,8 @@ type showSituation struct {
 	terminatedEpoch uint32     // by an operator
 	// isWarm: every origin has had time to report to this leader.
 	isOpen, isWarm, isShardHeard, isExpired bool
+	// mayAdopt: this directory has had no show of the stream, so one of the previous directory may be missing its end.
+	mayAdopt bool
 }
 
 // findChange returns the next change without its stream and time, or one without a type.
@@ -204,6 +216,8 @@ func (s showSituation) findChange() state.ShowChange {
 	// A grant names the show that is open when it is issued, and its epoch can go on air after that show has timed out.
 	if change.Type == state.EventStarted && change.Epoch == s.epoch && s.storedShow != 0 {
 		change.Show, change.IsStoredShow = s.storedShow, true
+	} else if change.Type == state.EventStarted && s.mayAdopt && change.Show == s.earlierShow {
+		change.IsStoredShow = true
 	}
 	return change
 }
@@ -218,9 +232,11 @@ func (s showSituation) findEvent() state.Event {
 		return state.Event{Type: eventType, Reason: reason, Show: id, Epoch: epoch}
 	}
 	switch {
+	case !s.isOpen && s.mayAdopt && s.earlierShow != 0:
+		return state.Event{Type: state.EventStarted, Reason: state.ReasonOpened, Show: s.earlierShow, Epoch: s.earlierEpoch}
 	case !s.isOpen && id != 0 && s.endedEpoch >= id: // it began and ended between two reports
 		return makeEvent(state.EventStarted, state.ReasonOpened, s.endedEpoch)
-	case !s.isOpen && s.epoch > endedEpoch && (s.isLive || s.epoch >= id), !s.isOpen && s.wasOpen && id == 0:
+	case !s.isOpen && s.epoch > endedEpoch && (s.isLive || s.epoch >= id), !s.isOpen && s.wasOpen && s.mayAdopt:
 		return makeEvent(state.EventStarted, state.ReasonOpened, s.epoch)
 	case !s.isOpen:
 	case endedEpoch >= s.show.Epoch && endedEpoch == s.terminatedEpoch:

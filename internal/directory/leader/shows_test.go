@@ -15,11 +15,12 @@ import (
 
 // showFixture is a directory with one stream, and two origins whose reports the test sets.
 type showFixture struct {
-	t       *testing.T
-	state   *state.State
-	tracker *leader.Tracker
-	now     time.Duration
-	reports [2]*topology.Report // nil while that origin is down
+	t           *testing.T
+	state       *state.State
+	tracker     *leader.Tracker
+	now         time.Duration
+	reports     [2]*topology.Report // nil while that origin is down
+	heardEdgeID string              // of an edge that reports too, or ""
 }
 
 func newShowFixture(t *testing.T) *showFixture {
@@ -73,6 +74,9 @@ func (f *showFixture) expectEvents(duration time.Duration, expected ...string) {
 			if report != nil {
 				f.tracker.RecordHeartbeat(f.state.Nodes[topology.Halls[index]], 0, *report, true, f.now)
 			}
+		}
+		if f.heardEdgeID != "" {
+			f.tracker.RecordHeartbeat(f.state.Nodes[f.heardEdgeID], 0, topology.Report{}, true, f.now)
 		}
 		update := f.tracker.PlanShows(f.state, 30*time.Second, f.now, time.Time{})
 		update.Receivers = []string{"hook"}
@@ -221,11 +225,39 @@ func TestOnlyDelayedEventsEnterTheCheckpoint(t *testing.T) {
 	}
 }
 
+// activateEdges adds the gateway "edge", and another edge that keeps reporting.
+func (f *showFixture) activateEdges() {
+	f.heardEdgeID = "other"
+	for _, id := range []string{"edge", f.heardEdgeID} {
+		edge := topology.Node{ID: id, Role: topology.RoleRelay, Tier: topology.TierEdge, Address: id + ":1", EgressRate: 1}
+		f.state.Apply(state.Command{Activate: &state.Activation{Node: edge}})
+	}
+}
+
+func TestShowOutlastsALongCutOfTheSite(t *testing.T) {
+	cutSite := func() *showFixture {
+		f := startShow(t)
+		f.activateEdges()
+		f.tracker.PlanMaintenance(f.state, f.now) // opens the sessions
+		f.heardEdgeID = ""
+		f.setInput(1, true, 0)
+		f.reports[0].Streams[0].CutGateway = "edge"
+		f.expectEvents(30*time.Second, "stream.unhealthy input_lost show=1 epoch=1")
+		f.setInput(0, false, 0)
+		f.expectEvents(59 * time.Minute)
+		return f
+	}
+	f := cutSite()
+	f.heardEdgeID = "other" // the link is back, and the gateway is not
+	f.expectEvents(30 * time.Second)
+	f.expectEvents(5*time.Second, "stream.ended timeout show=1 epoch=1")
+	cutSite().expectEvents(2*time.Minute, "stream.ended timeout show=1 epoch=1")
+}
+
 func TestShowOutlastsACutOfItsGateway(t *testing.T) {
 	for _, hasExited := range []bool{false, true} {
 		f, isDisconnected := startShow(t), new(atomic.Bool)
-		edge := topology.Node{ID: "edge", Role: topology.RoleRelay, Tier: topology.TierEdge, Address: "edge:1", EgressRate: 1}
-		f.state.Apply(state.Command{Activate: &state.Activation{Node: edge}})
+		f.activateEdges()
 		report := topology.Report{Streams: []topology.StreamReport{{Stream: "shop", Ingest: &topology.IngestReport{Epoch: 1}}}}
 		f.tracker.RecordHeartbeat(f.state.Nodes["edge"], 0, report, true, f.now)
 		f.tracker.GetSession(f.state.Nodes["edge"]).IsDisconnected = isDisconnected
@@ -242,8 +274,7 @@ func TestShowOutlastsACutOfItsGateway(t *testing.T) {
 
 func TestShowOutlastsChangesOfLeaderInACutOfItsGateway(t *testing.T) {
 	f := startShow(t)
-	edge := topology.Node{ID: "edge", Role: topology.RoleRelay, Tier: topology.TierEdge, Address: "edge:1", EgressRate: 1}
-	f.state.Apply(state.Command{Activate: &state.Activation{Node: edge}})
+	f.activateEdges()
 	changeLeader := func() {
 		f.changeLeader()
 		f.tracker.PlanMaintenance(f.state, f.now) // opens the sessions

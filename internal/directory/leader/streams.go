@@ -86,11 +86,15 @@ func (t *Tracker) countAudiences(streams []topology.StreamReport) map[string]int
 
 // FindStream returns the node's latest report about stream.
 func (s *Session) FindStream(stream string) (topology.StreamReport, bool) {
-	index, isFound := slices.BinarySearchFunc(s.streams, topology.StreamReport{Stream: stream}, compareReports)
+	return findReport(s.streams, stream)
+}
+
+func findReport(reports []topology.StreamReport, stream string) (topology.StreamReport, bool) {
+	index, isFound := slices.BinarySearchFunc(reports, topology.StreamReport{Stream: stream}, compareReports)
 	if !isFound {
 		return topology.StreamReport{}, false
 	}
-	return s.streams[index], true
+	return reports[index], true
 }
 
 // The limits of one PlanMaintenance. The scan starts at a random record.

@@ -106,6 +106,14 @@ func convertReport(report *topology.StreamReport, isOrigin bool) StreamTotal {
 	return share
 }
 
+// GetEpoch returns the highest epoch that an origin reports, or 0.
+func (s StreamTotal) GetEpoch() uint32 {
+	if s.OriginCount == 0 {
+		return 0
+	}
+	return s.epoch
+}
+
 // scanTotals releases Tracker.Lock between batches.
 func (t *Tracker) scanTotals() iter.Seq2[string, StreamTotal] {
 	return scan.Yielding(t.Lock, maps.All(t.streams))

@@ -53,6 +53,9 @@ type Session struct {
 	// hasExited is nil until a relay is overdue, and then whether its connection had closed by that time.
 	hasExited *bool
 	resumes   []resumeSample // recent ones, oldest first
+	// These are as of the heartbeat that had streams.
+	streamsHeardAt      time.Duration
+	reportedViewerCount int
 }
 
 // IsLive reports whether the last heartbeat is younger than LeaseDuration.
@@ -142,17 +145,17 @@ func (t *Tracker) GetStreamTotals() map[string]StreamTotal { return t.streams }
 // RecordHeartbeat renews the lease of node's current incarnation. Without hasStreams, the previous Streams stay valid.
 func (t *Tracker) RecordHeartbeat(node *state.Node, revision uint64, report topology.Report, hasStreams bool, now time.Duration) {
 	session := t.openSession(node, now)
+	session.recordResumes(&report, now)
 	if hasStreams {
 		t.replaceStreams(session, report.Streams)
 		session.endedEpochs, session.hasStreams = report.EndedEpochs, true
 		t.sumBatch()
-		session.LastStreams = report.Streams
+		session.LastStreams, session.streamsHeardAt, session.reportedViewerCount = report.Streams, now, report.Viewers
 	}
 	report.Streams, report.Events = nil, nil
 	if !session.IsLive(now) {
 		session.liveSince = now
 	}
-	session.recordResumes(&report, now)
 	session.Clock.AddSample(report.WallTime, now)
 	report.Sealed = report.Sealed || session.Report.Sealed // heartbeats can be reordered
 	session.Reported, session.HeardAt, session.Revision, session.Report = true, now, revision, report

@@ -247,3 +247,29 @@ func TestResumesCountOnceTheSourceReportIsGone(t *testing.T) {
 		}
 	}
 }
+
+func TestStreamCountsAFrozenRelaysViewersOnce(t *testing.T) {
+	f := newFleet(2)
+	sendReport := func(index, viewerCount, resumeCount int, hasStreams bool) *leader.Session {
+		node, streams := f.state.Nodes[f.ids[index]], []topology.StreamReport{{Stream: "shop", Viewers: viewerCount}}
+		f.tracker.RecordHeartbeat(node, f.state.Revision, topology.Report{Viewers: viewerCount, ResumeCount: resumeCount, Streams: streams}, hasStreams, f.now)
+		return f.tracker.GetSession(node)
+	}
+	requireCount := func(stage string, current, stale []*leader.Session) {
+		if count := f.tracker.GetStreamTotals()["shop"].ViewerCount - leader.NewViewerExcess(current, stale).CountViewers("shop"); count != 5 {
+			t.Errorf("%s, the stream has %d viewers, expected 5", stage, count)
+		}
+	}
+	source, target := sendReport(0, 3, 0, true), sendReport(1, 1, 0, true)
+	both := []*leader.Session{source, target}
+	f.now += 1500 * time.Millisecond
+	sendReport(1, 5, 3, true) // with one newcomer
+	requireCount("while the source is silent", both, nil)
+	f.now += 2 * time.Second
+	sendReport(1, 5, 3, true)
+	requireCount("once it is overdue", both[1:], both[:1])
+	sendReport(0, 0, 0, false)
+	requireCount("while it runs, and its report of streams is old", both, nil)
+	sendReport(0, 0, 0, true)
+	requireCount("after its next report of streams", both, nil)
+}

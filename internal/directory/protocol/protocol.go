@@ -28,12 +28,15 @@ type Heartbeat struct {
 	BootID uint64 `json:"boot"`
 	// Activate is set until the process is activated. Its Incarnation is the last HeartbeatReply.Incarnation, or 0.
 	Activate *topology.Node `json:"activate,omitempty"`
-	// These two, beside Activate, are for a restored directory: the withdrawals that the node knows, and the streams of an
-	// origin's last heartbeat that a directory answered. Those are repeated while HeartbeatReply.IsAdopting.
-	Trust           topology.Trust          `json:"trust,omitzero"`
+	// Trust, beside Activate, has the withdrawals that the node knows, for a restored directory.
+	Trust topology.Trust `json:"trust,omitzero"`
+	// PreviousStreams are an origin's broadcasts that have gone off air, whose shows a restored directory would have to end.
+	// They are repeated while HeartbeatReply.IsAdopting, or while they are in HeartbeatReply.PendingStreams.
 	PreviousStreams []topology.StreamReport `json:"previous_streams,omitempty"`
 	// TrustGeneration is that of the node's view.
 	TrustGeneration uint64 `json:"trust_generation,omitempty"`
+	// NeedsSignedTrust asks for HeartbeatReply.SignedTrust, which the node lacks for that generation.
+	NeedsSignedTrust bool `json:"needs_signed_trust,omitempty"`
 	// IsNewProcess, beside Activate: no directory has ever activated the process.
 	IsNewProcess bool `json:"new_process,omitempty"`
 	// ExitedBootIDs, beside Activate, are of earlier processes that have released the lock in the sender's data directory.
@@ -75,11 +78,15 @@ type HeartbeatReply struct {
 	Term uint64 `json:"term,omitempty"`
 	// IsAdopting: a restored directory has yet to commit Heartbeat.PreviousStreams, which its next leader would lack.
 	IsAdopting bool `json:"adopting,omitempty"`
+	// PendingStreams are those of Heartbeat.PreviousStreams whose stream.ended is neither delivered nor in the checkpoint.
+	PendingStreams []topology.StreamReport `json:"pending_streams,omitempty"`
 	// Delta is an encoded Delta, present if Revision is above the node's.
 	Delta json.RawMessage `json:"delta,omitempty"`
 	Loads *Loads          `json:"loads,omitempty"` // for relays
 	// TicketKeys are for an activated relay.
 	TicketKeys auth.TicketKeys `json:"ticket_keys,omitzero"`
+	// SignedTrust is from auth.Keys.SignTrust. It comes with a new generation, and on request.
+	SignedTrust string `json:"signed_trust,omitempty"`
 	// Certificates replaces EnrollReply.Certificates if the leader has another authority than Heartbeat.EnrollmentAuthority.
 	Certificates string `json:"certificates,omitempty"`
 	// Checkpoint is an encoded topology.Checkpoint, to be merged. It is present if an origin reports an earlier one.
@@ -139,6 +146,8 @@ type OpenRequest struct {
 	Token  string `json:"token,omitempty"` // the broadcaster's publish token
 	// TokenIssuedAt, in Unix seconds, replaces Token between nodes with shared certificates.
 	TokenIssuedAt int64 `json:"issued"`
+	// PreviousGrant is wire.IngestRequest.PreviousGrant. Release 547cd82 ignores it.
+	PreviousGrant string `json:"previous_grant,omitempty"`
 }
 
 // NewOpenRequest returns the request for a broadcaster with token.

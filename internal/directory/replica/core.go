@@ -94,6 +94,9 @@ func NewCore(config Config, disk Update) (*Core, error) {
 	}
 	core := &Core{config: config, log: raft.NewMemoryStorage()}
 	core.gate = gate{id: config.ID, replicaCount: config.ReplicaCount, random: config.Random}
+	if core.gate.stop = disk.Stop; disk.Stop != nil {
+		core.gate.incarnations = disk.Stop.Incarnations
+	}
 	core.gate.startRound()
 	if err := disk.applyTo(core.log); err != nil {
 		return nil, fmt.Errorf("load Raft log: %w", err)
@@ -241,6 +244,9 @@ func (c *Core) advanceGate() {
 		term, position, complete := c.gate.evaluateRound()
 		if !complete {
 			return
+		}
+		if c.gate.phase == PhaseDiscovering && !c.gate.isDiskWitnessed() {
+			c.gate.stop = nil
 		}
 		c.gate.startRound()
 		if c.gate.phase == PhaseDiscovering {

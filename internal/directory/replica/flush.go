@@ -21,6 +21,8 @@ type Update struct {
 	KeepTail bool
 	// Entries replace the stored entries from the index of the first one onward.
 	Entries []*raftpb.Entry
+	// Stop replaces the stored one, also if it is nil.
+	Stop *StopRecord
 }
 
 // NewBootstrapUpdate returns the disk contents of a founding member of a group of replicaCount.

@@ -39,6 +39,8 @@ type gate struct {
 	answers      [MaxReplicas]*Header
 	// floor is at or above every position that this replica can have helped to commit.
 	floor Position
+	// stop is the disk's StopRecord, unless discovery has ended without its confirmation.
+	stop *StopRecord
 }
 
 // startRound discards the collected answers and makes those in flight invalid.
@@ -89,7 +91,8 @@ func (g *gate) hasValidAnswer(index int) bool {
 
 // evaluateRound returns the highest term and position among the answers. The round is complete when every peer has
 // answered, or when enough caught-up peers have answered to intersect every quorum that included this replica. Peers
-// that are not caught up may have lost their disks too, so they count only toward "every peer".
+// that are not caught up may have lost their disks too, so they count only toward "every peer". A disk that
+// has lost nothing needs only the witness of that.
 func (g *gate) evaluateRound() (term uint64, position Position, complete bool) {
 	answerCount, caughtUpCount := 0, 0
 	for index, answer := range g.answers[:g.replicaCount] {
@@ -106,5 +109,5 @@ func (g *gate) evaluateRound() (term uint64, position Position, complete bool) {
 		}
 	}
 	quorum := g.replicaCount/2 + 1
-	return term, position, answerCount == g.replicaCount-1 || caughtUpCount > g.replicaCount-quorum
+	return term, position, answerCount == g.replicaCount-1 || caughtUpCount > g.replicaCount-quorum || g.isDiskWitnessed()
 }

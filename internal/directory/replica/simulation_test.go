@@ -98,7 +98,7 @@ func (f fixture) checkRecovery() error {
 	return nil
 }
 
-func runSchedule(seed uint64, replicaCount int) (err error) {
+func runSchedule(seed uint64, replicaCount int, injectFault func(*replicatest.Cluster)) (err error) {
 	defer func() {
 		if value := recover(); value != nil {
 			err = fmt.Errorf("panic: %v", value)
@@ -107,7 +107,7 @@ func runSchedule(seed uint64, replicaCount int) (err error) {
 	cluster := newFixture(seed, replicaCount)
 	cluster.runLoad(10)
 	for range 30 {
-		cluster.InjectFault()
+		injectFault(cluster.Cluster)
 		cluster.runLoad(cluster.Random.IntN(4) * cluster.Random.IntN(8))
 	}
 	return cluster.checkRecovery()
@@ -118,11 +118,95 @@ func TestRandomFaultsNeverLoseCommittedEntries(t *testing.T) {
 		t.Run(fmt.Sprint(replicaCount), func(t *testing.T) {
 			t.Parallel()
 			for seed := range uint64(*scheduleCount) {
-				if err := runSchedule(seed, replicaCount); err != nil {
+				if err := runSchedule(seed, replicaCount, (*replicatest.Cluster).InjectFault); err != nil {
 					t.Fatalf("seed %d: %v", seed, err)
 				}
 			}
 		})
+	}
+}
+
+// Half of the faults are orderly stops, whose disks are often backed up and so return when they are old.
+func TestRandomStopsNeverLoseCommittedEntries(t *testing.T) {
+	t.Parallel()
+	injectFault := func(cluster *replicatest.Cluster) {
+		if cluster.Random.IntN(2) == 0 {
+			cluster.InjectFault()
+			return
+		}
+		index := cluster.Random.IntN(3)
+		member := cluster.Members[index]
+		member.Stop((index + 1 + cluster.Random.IntN(2)) % 3)
+		if cluster.Random.IntN(2) == 0 {
+			member.BackUpDisk()
+		}
+		member.Restart(replicatest.DiskKept)
+	}
+	for seed := range uint64(*scheduleCount) {
+		if err := runSchedule(seed, 3, injectFault); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+func TestStoppedReplicaRejoinsWithItsWitness(t *testing.T) {
+	cluster := newFixture(1, 3)
+	cluster.runLoad(20)
+	cluster.Members[0].Core = nil
+	for _, index := range []int{1, 1, 2} {
+		cluster.Members[index].Stop(3 - index)
+		cluster.Members[index].Restart(replicatest.DiskKept)
+		committedCount := len(cluster.history.commands)
+		if cluster.runLoad(40); len(cluster.history.commands) == committedCount {
+			t.Fatalf("two of three replicas commit nothing after a restart of replica %d", index+1)
+		}
+	}
+	if err := cluster.checkRecovery(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestFollowerThatHasNotHeardTheOtherFindsAWitness(t *testing.T) {
+	cluster := newFixture(1, 3)
+	cluster.runLoad(20)
+	leader := int(cluster.FindLeaders()[0].Core.Status().Leader - 1)
+	restarted, other := cluster.Members[(leader+1)%3], (leader+2)%3
+	cluster.Isolate(cluster.Members[other])
+	restarted.Stop(leader)
+	restarted.Restart(replicatest.DiskKept)
+	cluster.runLoad(3)
+	cluster.Heal()
+	cluster.runLoad(3)
+	cluster.Members[leader].Core = nil
+	restarted.Stop(other)
+	restarted.Restart(replicatest.DiskKept)
+	if cluster.runLoad(40); len(cluster.FindLeaders()) == 0 {
+		t.Error("the two followers have elected no leader")
+	}
+}
+
+// A backup of a stopped replica has its StopRecord. The replica then commits with one peer, and returns on that backup
+// when it reaches only the other.
+func TestOldStopRecordDoesNotElectStalePeer(t *testing.T) {
+	for _, staleIndex := range []int{1, 2} {
+		cluster := newFixture(1, 3)
+		cluster.runLoad(20)
+		restarted := cluster.Members[0]
+		restarted.Stop(1)
+		restarted.BackUpDisk()
+		restarted.Restart(replicatest.DiskKept)
+		cluster.runLoad(20)
+		cluster.Isolate(cluster.Members[staleIndex])
+		cluster.runLoad(40)
+		cluster.Heal()
+		cluster.Isolate(cluster.Members[3-staleIndex])
+		restarted.Restart(replicatest.DiskOld)
+		if cluster.runLoad(100); len(cluster.FindLeaders()) != 0 {
+			t.Fatalf("replica %d and an old disk have elected a leader", staleIndex+1)
+		}
+		if err := cluster.checkRecovery(); err != nil {
+			t.Fatal(err)
+		}
 	}
 }
 

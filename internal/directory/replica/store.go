@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/bbolt"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 )
 
 const storeVersion = "1"
@@ -23,6 +24,7 @@ var (
 	snapshotBucket = []byte("snapshot") // apart from the hard state, because bbolt rewrites a whole leaf
 	entryBucket    = []byte("entries")
 	hardStateKey   = []byte("hard_state")
+	stopKey        = []byte("stop")
 	snapshotKey    = []byte("snapshot")
 	checksumTable  = crc32.MakeTable(crc32.Castagnoli)
 )
@@ -126,6 +128,15 @@ func (s *Store) Load() (Update, error) {
 				return fmt.Errorf("hard state: %w", err)
 			}
 		}
+		if value := transaction.Bucket(metadataBucket).Get(stopKey); value != nil {
+			encoded := new(wrapperspb.BytesValue)
+			disk.Stop = new(StopRecord)
+			if err := decodeValue(value, encoded); err != nil {
+				return fmt.Errorf("stop record: %w", err)
+			} else if _, err := binary.Decode(encoded.GetValue(), binary.BigEndian, disk.Stop); err != nil {
+				return fmt.Errorf("stop record: %w", err)
+			}
+		}
 		if value := transaction.Bucket(snapshotBucket).Get(snapshotKey); value != nil {
 			disk.Snapshot = new(raftpb.Snapshot)
 			if err := decodeValue(value, disk.Snapshot); err != nil {
@@ -155,6 +166,9 @@ func (s *Store) Persist(update Update) error {
 	return s.database.Update(func(transaction *bbolt.Tx) error {
 		entries := transaction.Bucket(entryBucket)
 		entries.FillPercent = 1 // keys only rise
+		if err := replaceStopRecord(transaction.Bucket(metadataBucket), update.Stop); err != nil {
+			return err
+		}
 		if update.HardState != nil {
 			if err := putValue(transaction.Bucket(metadataBucket), hardStateKey, update.HardState); err != nil {
 				return err
@@ -182,6 +196,17 @@ func (s *Store) Persist(update Update) error {
 		}
 		return nil
 	})
+}
+
+func replaceStopRecord(metadata *bbolt.Bucket, record *StopRecord) error {
+	if record == nil {
+		return metadata.Delete(stopKey)
+	}
+	encoded, err := binary.Append(nil, binary.BigEndian, record)
+	if err != nil {
+		return err
+	}
+	return putValue(metadata, stopKey, wrapperspb.Bytes(encoded))
 }
 
 // deleteEntries collects the keys first, because a bbolt cursor skips keys when its page changes.

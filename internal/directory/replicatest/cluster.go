@@ -207,6 +207,17 @@ func (c *Cluster) drawDisk(member *Member) Disk {
 // BackUpDisk records the contents that DiskOld restores.
 func (m *Member) BackUpDisk() { m.backup = m.disk }
 
+// Stop ends the process in order, with the replica at witnessIndex as its witness if that answers within a tick.
+func (m *Member) Stop(witnessIndex int) {
+	if m.Paused = false; m.Core != nil && m.Core.ProbeWitnesses() {
+		m.cluster.RunTicks(1)
+	}
+	if m.Core != nil {
+		m.disk = MergeUpdate(m.disk, replica.Update{Stop: m.Core.MakeStopRecord(uint8(witnessIndex + 1))})
+	}
+	m.Core = nil
+}
+
 // Restart replaces the process.
 func (m *Member) Restart(disk Disk) {
 	switch disk {
@@ -259,6 +270,7 @@ func (h memberHost) Persist(update replica.Update) error {
 
 // MergeUpdate returns the contents of disk after update. It modifies no slice in place, so a copy of a disk is a backup.
 func MergeUpdate(disk, update replica.Update) replica.Update {
+	disk.Stop = update.Stop
 	if update.HardState != nil {
 		disk.HardState = update.HardState
 	}

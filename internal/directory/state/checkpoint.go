@@ -74,12 +74,13 @@ func (s *State) MakeCheckpoint(lock sync.Locker, stored topology.CheckpointRepor
 	lock.Lock()
 	checkpoint := &topology.Checkpoint{
 		ClusterID: s.ClusterID, Lineage: s.Lineage, IsMergeable: s.IsUpgraded(), HasVersion3Fields: s.HasVersion(Version3),
-		Policy: s.Policy, Trust: s.Trust,
+		Policy: s.Policy, Trust: s.Trust, EnrolledKeys: s.listEnrolledKeys(),
 		Shards: s.GetShardTable(), TargetShardCount: s.TargetShardCount, EpochBound: s.EpochBound,
 		OperatorDrains: s.OperatorDrains, RevokedIssueTimes: map[string]int64{}, EarlierRevokedIssueTimes: map[string]int64{},
 		Revocations: map[string]int64{}, Terminations: map[string]uint32{}, Deletions: map[string]topology.Deletion{},
 	}
 	base := s.FindCheckpointBase(stored)
+	deletions := s.listSentDeletions(checkpoint, stored, base)
 	changes := slices.Clone(s.checkpointChanges[len(s.checkpointChanges)-s.countChangesAfter(base):])
 	eventCount, eventEnd := uint64(0), s.SavedEventEnd
 	for _, item := range changes {
@@ -98,9 +99,6 @@ func (s *State) MakeCheckpoint(lock sync.Locker, stored topology.CheckpointRepor
 		for name := range s.Terminated {
 			s.copyOrders(checkpoint, name)
 		}
-		for name := range scan.Yielding(lock, maps.All(s.Deletions)) {
-			s.copyOrders(checkpoint, name)
-		}
 		for name, stream := range scan.Yielding(lock, maps.All(s.Streams)) {
 			if stream.RevokedAt != 0 {
 				s.copyOrders(checkpoint, name)
@@ -110,7 +108,14 @@ func (s *State) MakeCheckpoint(lock sync.Locker, stored topology.CheckpointRepor
 	for _, item := range scan.Yielding(lock, slices.All(changes)) {
 		s.copyOrders(checkpoint, item.stream)
 	}
-	checkpoint.OmittedDeletions.Until = max(base, s.PrunedVersion) // read last, since a scan lets pruning go on
+	for _, ordered := range scan.Yielding(lock, slices.All(deletions)) {
+		s.copyOrders(checkpoint, ordered.stream)
+	}
+	// An earlier leader's pruning can be applied during a scan.
+	checkpoint.OmittedDeletions.Until = max(checkpoint.OmittedDeletions.Until, s.PrunedVersion)
+	if page := &checkpoint.DeletionPage; !page.IsEmpty() {
+		page.After = max(page.After, s.PrunedVersion)
+	}
 	lock.Unlock()
 	var err error
 	checkpoint.Events.Batches, err = encodeEventBatches(events, eventEnd)

@@ -239,3 +239,21 @@ func TestRestoredDirectoryAdoptsRunningCloudRelays(t *testing.T) {
 	}
 	applyCommands(t, restored, state.Command{BarInstance: orphan})
 }
+
+func TestRestoreKeepsTheEnrolledKey(t *testing.T) {
+	const id = "auto-1"
+	node := topology.Node{ID: id, Role: topology.RoleRelay, Tier: topology.TierCloud, Address: "cloud:1", EgressRate: 1}
+	activation := state.Command{Activate: &state.Activation{Node: node}}
+	s := createIdentifiedState(t)
+	stored := makeCheckpoint(t, s, nil)
+	applyCommands(t, s, state.Command{RecordInstance: id}, state.Command{Enroll: &state.Enrollment{NodeID: id, PublicKey: []byte("key")}}, activation)
+	for _, directoryID := range []string{"second", "third"} { // the instance does not reach the second
+		if stored.GetID() != s.Lineage.CheckpointID {
+			stored = makeCheckpoint(t, s, stored).Merge(stored)
+		}
+		s = restoreFile(t, stored, directoryID)
+	}
+	if applyCommands(t, s, activation); string(s.Nodes[id].EnrolledKey) != "key" {
+		t.Errorf("the adopted instance has enrolled key %q, so a rotation cannot renew its certificate", s.Nodes[id].EnrolledKey)
+	}
+}

@@ -107,7 +107,7 @@ type Maintenance struct {
 	Recovery   *Recovery `json:"recovery,omitempty"`
 	// SavedShardVersion clears an equal State.PendingShardVersion.
 	SavedShardVersion uint64 `json:"saved_shard_version,omitempty"`
-	// ErasedVersion lets deletions be pruned: every origin has stored and erased them up to it. It needs State.IsUpgraded.
+	// ErasedVersion lets deletions be pruned up to it. Only a leader of release 547cd82 sets it. It needs State.IsUpgraded.
 	ErasedVersion uint64 `json:"erased_version,omitempty"`
 }
 

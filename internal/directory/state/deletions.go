@@ -4,14 +4,17 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sort"
 
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 const (
-	// KeptDeletionCount is the number of latest deletions that are never pruned. The origins keep all of them.
+	// KeptDeletionCount is the number of latest deletions that a leader of release 547cd82 does not prune.
 	KeptDeletionCount = 10_000
+	// deletionPageSize keeps a checkpoint far below protocol.MaxBodyBytes.
+	deletionPageSize = 10_000
 	// pruneLimit bounds the work of one command.
 	pruneLimit = 500
 )
@@ -67,13 +70,54 @@ func (s *State) dropVoidDeletions() {
 	}
 }
 
-// CanPruneDeletions reports whether a Maintenance with erasedVersion would prune a deletion.
-func (s *State) CanPruneDeletions(erasedVersion uint64) bool {
+// copyDeletionPage returns the latest deletionPageSize deletions of span, and the versions that those cover.
+func (s *State) copyDeletionPage(span topology.VersionSpan) ([]orderedDeletion, topology.VersionSpan) {
+	countUntil := func(version uint64) int {
+		return sort.Search(len(s.deletionOrder), func(index int) bool { return s.deletionOrder[index].version > version })
+	}
+	if span.IsEmpty() {
+		return nil, span
+	}
+	start, end := countUntil(span.After), countUntil(span.Until)
+	if end-start > deletionPageSize {
+		start = end - deletionPageSize
+		span.After = s.deletionOrder[start-1].version
+	}
+	return slices.Clone(s.deletionOrder[start:end]), span
+}
+
+// FindMissingDeletions returns the versions whose deletions an origin lacks and the directory has, or the zero value.
+func (s *State) FindMissingDeletions(stored topology.CheckpointReport) topology.VersionSpan {
+	span := stored.MissingDeletions
+	span.After, span.Until = max(span.After, s.PrunedVersion), min(span.Until, s.Lineage.Version)
+	if span.IsEmpty() {
+		return topology.VersionSpan{}
+	}
+	return span
+}
+
+// listSentDeletions returns the deletions of a checkpoint beside the changes after base, and sets its spans.
+func (s *State) listSentDeletions(checkpoint *topology.Checkpoint, stored topology.CheckpointReport, base uint64) (sent []orderedDeletion) {
+	sent, checkpoint.DeletionPage = s.copyDeletionPage(s.FindMissingDeletions(stored))
+	checkpoint.OmittedDeletions.Until = max(base, s.PrunedVersion)
+	switch {
+	case base != 0:
+		return sent
+	case !stored.AcceptsDeletionPages:
+		return slices.Clone(s.deletionOrder)
+	}
+	latest, span := s.copyDeletionPage(topology.VersionSpan{Until: s.Lineage.Version})
+	checkpoint.OmittedDeletions.Until = max(span.After, s.PrunedVersion)
+	return append(sent, latest...)
+}
+
+// canPruneDeletions reports whether a Maintenance with erasedVersion prunes a deletion.
+func (s *State) canPruneDeletions(erasedVersion uint64) bool {
 	return s.IsUpgraded() && len(s.Deletions) > KeptDeletionCount && s.deletionOrder[0].version <= erasedVersion
 }
 
 func (s *State) pruneDeletions(erasedVersion uint64) {
-	for count := 0; count < pruneLimit && s.CanPruneDeletions(erasedVersion); count++ {
+	for count := 0; count < pruneLimit && s.canPruneDeletions(erasedVersion); count++ {
 		oldest := s.deletionOrder[0]
 		s.PrunedVersion = max(s.PrunedVersion, oldest.version)
 		delete(s.Deletions, oldest.stream)

@@ -54,7 +54,7 @@ func (s *State) activateNode(activation Activation) error {
 		if len(s.Nodes) >= maxNodeCount {
 			return fmt.Errorf("%w: the cluster already has %d nodes", ErrInvalid, maxNodeCount)
 		}
-		previous = &Node{Node: activation.Node}
+		previous = &Node{Node: activation.Node, EnrolledKey: s.RestoredKeys[id]}
 		previous.Incarnation, previous.State = 0, ""
 	}
 	wasCloud := previous.Tier == topology.TierCloud

@@ -45,7 +45,7 @@ func Restore(checkpoint *topology.Checkpoint) (*State, error) {
 	s.MissingOriginCount = checkpoint.MissingOriginCount
 	s.ClusterID, s.Policy = checkpoint.ClusterID, checkpoint.Policy
 	s.Trust, s.OperatorDrains = checkpoint.Trust, slices.Sorted(slices.Values(checkpoint.OperatorDrains))
-	s.Lineage.Version = checkpoint.Version
+	s.RestoredKeys, s.Lineage.Version = checkpoint.EnrolledKeys, checkpoint.Version
 	s.Lineage.Ancestors = append(slices.Clip(checkpoint.Ancestors), checkpoint.CheckpointID)
 	s.ShardCount, s.ShardAdditions = checkpoint.Shards.Count, checkpoint.Shards.Additions
 	s.TargetShardCount = checkpoint.TargetShardCount
@@ -169,6 +169,6 @@ func (s *State) applyRecovery(recovery *Recovery) {
 		s.Streams[name], _ = s.findStream(name)
 	}
 	if recovery.IsFinished && s.CheckAdoption() == nil {
-		s.IsRecovering = false
+		s.IsRecovering, s.RestoredKeys = false, nil
 	}
 }

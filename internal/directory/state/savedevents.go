@@ -22,6 +22,11 @@ func (s *State) GetEventEnd() uint64 { return s.FirstEvent + uint64(len(s.Events
 // GetFirstUnsavedEvent returns the lowest number that is neither delivered nor in the checkpoint.
 func (s *State) GetFirstUnsavedEvent() uint64 { return max(s.FirstEvent, s.SavedEventEnd) }
 
+// ListUnsavedEvents returns the events from GetFirstUnsavedEvent on. The caller must not modify or retain them.
+func (s *State) ListUnsavedEvents() []Event {
+	return s.Events[min(s.GetFirstUnsavedEvent(), s.GetEventEnd())-s.FirstEvent:]
+}
+
 // saveEvents adds every queued event to the checkpoint.
 func (s *State) saveEvents() {
 	if first := s.GetFirstUnsavedEvent(); first < s.GetEventEnd() {

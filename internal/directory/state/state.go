@@ -117,6 +117,8 @@ type State struct {
 	IsConfirmed        bool `json:"confirmed,omitempty"`
 	IsAdopting         bool `json:"adopting,omitempty"`
 	IsRecovering       bool `json:"recovering,omitempty"`
+	// RestoredKeys has the checkpoint's EnrolledKeys while IsRecovering, for the instances that have no record yet.
+	RestoredKeys map[string][]byte `json:"restored_keys,omitempty"`
 
 	Nodes      map[string]*Node                      `json:"nodes"`
 	Groups     [topology.GroupCount][2]topology.Slot `json:"groups"`

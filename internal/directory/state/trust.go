@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/vokalo-live/vokalo/internal/topology"
@@ -83,6 +84,21 @@ func (s *State) enrollInstance(enrollment Enrollment) error {
 	case node.EnrolledKey != nil && !bytes.Equal(node.EnrolledKey, enrollment.PublicKey):
 		return fmt.Errorf("%w: the launch token of instance %q has been used", ErrConflict, enrollment.NodeID)
 	}
+	if node.EnrolledKey == nil && s.HasVersion(Version3) {
+		s.recordCheckpointChange()
+	}
 	node.EnrolledKey = enrollment.PublicKey
 	return nil
+}
+
+// listEnrolledKeys returns topology.Checkpoint.EnrolledKeys.
+func (s *State) listEnrolledKeys() map[string][]byte {
+	keys := map[string][]byte{}
+	maps.Copy(keys, s.RestoredKeys)
+	for id, node := range s.Nodes {
+		if node.EnrolledKey != nil {
+			keys[id] = node.EnrolledKey
+		}
+	}
+	return keys
 }

@@ -120,7 +120,7 @@ func (a *directoryAgent) startCall(request any, timeout time.Duration, done func
 }
 
 // OpenBroadcast implements forwarding.Directory.
-func (a *directoryAgent) OpenBroadcast(stream, token string, timeout time.Duration, done func(string, error)) {
+func (a *directoryAgent) OpenBroadcast(stream, token, _ string, timeout time.Duration, done func(string, error)) {
 	a.startCall(protocol.NewOpenRequest(stream, token), timeout, done)
 }
 

@@ -1,6 +1,7 @@
 package deterministic
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,7 +12,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/lab/verify"
 )
 
-// knownIssueFormat takes the rates of an edge and of a central relay, the sale's audience, and further keys.
+// knownIssueFormat takes the edges per region, the rates of an edge and of a central relay, the sale's audience, and further keys.
 const knownIssueFormat = `
 name: known-issue
 duration_s: 40
@@ -19,7 +20,7 @@ byte_divisor: 20
 renditions: [{name: mid, kbps: 1200, share: 1}]
 topology:
   site_mbps: 4000
-  edges: {per_region: {r01: 3, r02: 3}, mbps: [%d]}
+  edges: {per_region: {r01: %d, r02: %[1]d}, mbps: [%d]}
   central: {count: 3, mbps: %d}
   origins: {shards: 1, ingress_mbps: 1500, egress_mbps: 4000}
   directory: {replicas: 3}
@@ -34,7 +35,9 @@ const knownIssueSeedCount = 4
 
 type knownIssue struct {
 	edgeMbps, centralMbps int
+	edgesPerRegion        int // 0 for 3
 	edgeCores             float64
+	firstSeed             int64
 	audience, keys        string
 	loads                 SharedLoads
 	// invariant is the one that the issue breaks, or "" if admitted viewers miss segments.
@@ -44,7 +47,7 @@ type knownIssue struct {
 // knownIssues are open bugs of the README's "Known issues".
 var knownIssues = map[string]knownIssue{
 	"failover on links that are 90% used": {
-		edgeMbps: 150, centralMbps: 1000, audience: "[[0, 0], [5, 300]]",
+		edgeMbps: 150, centralMbps: 1000, firstSeed: 13, audience: "[[0, 0], [5, 300]]",
 		keys:  "faults: [{at_s: 20, action: pause, target: {tier: central, select: most_subscribers}, for_s: 3}]",
 		loads: SharedLoads{From: 10 * time.Second, SiteEgress: 0.9, SiteIngress: 0.9},
 	},
@@ -54,7 +57,7 @@ var knownIssues = map[string]knownIssue{
 		loads: SharedLoads{From: 10 * time.Second, SiteEgress: 0.7},
 	},
 	"both halls restart within one segment": {
-		edgeMbps: 80, centralMbps: 250, edgeCores: 0.05, audience: "[[0, 0], [5, 400]]",
+		edgeMbps: 80, centralMbps: 250, edgeCores: 0.05, firstSeed: 18, audience: "[[0, 0], [5, 400]]",
 		keys: `faults:
   - {at_s: 20, action: kill, target: {tier: origin, hall: a}, restart_after_s: 0.1}
   - {at_s: 20.3, action: kill, target: {tier: origin, hall: b}, restart_after_s: 0.1}`,
@@ -64,10 +67,29 @@ var knownIssues = map[string]knownIssue{
 		keys: `viewers: {players: {segments: 0.6, hls_steering: 0.4}}
 faults: [{at_s: 20, action: throttle, target: {tier: edge, select: most_viewers}, factor: 0.1, for_s: 15, max_missed: 3}]`,
 	},
-	"HLS players fill the relays at once": {
-		edgeMbps: 80, centralMbps: 250, audience: "[[0, 0], [10, 0], [10.5, 600]]",
-		keys: "viewers: {players: {segments: 0, hls_steering: 1}}",
+	"HLS players fill cold edges whose parents are saturated": {
+		edgesPerRegion: 30, edgeMbps: 40, centralMbps: 250, audience: "[[0, 0], [10, 0], [10.5, 2500]]", keys: steeredPlayers,
 	},
+}
+
+const steeredPlayers = "viewers: {players: {segments: 0, hls_steering: 1}}"
+
+// With 30 edges the failover reserve is too small for the players' first segments.
+func TestHLSPlayersThatFillTheRelaysAtOnceMissNothing(t *testing.T) {
+	for _, test := range []struct{ edgesPerRegion, playerCount, minAdmittedCount int }{{3, 600, 400}, {15, 2500, 1600}} {
+		t.Run(fmt.Sprint(2*test.edgesPerRegion, " edges"), func(t *testing.T) {
+			t.Parallel()
+			surge := knownIssue{
+				edgesPerRegion: test.edgesPerRegion, edgeMbps: 80, centralMbps: 250, keys: steeredPlayers,
+				audience: fmt.Sprintf("[[0, 0], [10, 0], [10.5, %d]]", test.playerCount),
+			}
+			result := surge.runSeed(t, 0)
+			if report := result.Report; !report.Passed || len(result.BrokenInvariants) > 0 || report.Metrics.PeakViewers < int64(test.minAdmittedCount) {
+				t.Errorf("violations = %v, broken invariants = %v and %d viewers were on time, expected only %d or more viewers",
+					report.Violations, result.BrokenInvariants, report.Metrics.PeakViewers, test.minAdmittedCount)
+			}
+		})
+	}
 }
 
 // TestKnownIssues skips each issue that is still there, as an expected failure. It fails if one breaks a further promise.
@@ -75,7 +97,7 @@ func TestKnownIssues(t *testing.T) {
 	for name, issue := range knownIssues {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			for seed := range int64(knownIssueSeedCount) {
+			for seed := issue.firstSeed; seed < issue.firstSeed+knownIssueSeedCount; seed++ {
 				if symptom := issue.findSymptom(t, seed); symptom != "" {
 					t.Skipf("expected failure with seed %d: %s", seed, symptom)
 				}
@@ -85,9 +107,9 @@ func TestKnownIssues(t *testing.T) {
 	}
 }
 
-// findSymptom returns "" if the run with seed does not show the issue.
-func (k *knownIssue) findSymptom(t *testing.T, seed int64) string {
-	s, err := scenario.Parse("known-issue.yaml", fmt.Appendf(nil, knownIssueFormat, k.edgeMbps, k.centralMbps, k.audience, k.keys))
+func (k *knownIssue) runSeed(t *testing.T, seed int64) *Result {
+	text := fmt.Appendf(nil, knownIssueFormat, cmp.Or(k.edgesPerRegion, 3), k.edgeMbps, k.centralMbps, k.audience, k.keys)
+	s, err := scenario.Parse("known-issue.yaml", text)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -98,6 +120,12 @@ func (k *knownIssue) findSymptom(t *testing.T, seed int64) string {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return result
+}
+
+// findSymptom returns "" if the run with seed does not show the issue.
+func (k *knownIssue) findSymptom(t *testing.T, seed int64) string {
+	result := k.runSeed(t, seed)
 	for violation, count := range result.Report.Violations {
 		if count > 0 && violation != verify.MissedSegment && violation != verify.SessionDropped {
 			t.Fatalf("seed %d has %d violations of kind %s, expected none", seed, count, violation)

@@ -260,6 +260,7 @@ func (l *nodeLink) write() {
 		if l.chargedSize == 0 {
 			l.chargedSize = min(len(l.writing), limiter.GetBatchSize())
 			if delay := limiter.Charge(process.Now(), budget.GetWireSize(l.chargedSize+tlsRecordOverhead)); delay > 0 {
+				l.health.RecordPacing(delay)
 				l.isHeld = true
 				l.paceTimer.Set(l.owner.sim.Now() + delay)
 				return

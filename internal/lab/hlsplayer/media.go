@@ -19,8 +19,32 @@ type progress struct {
 	refusedHint string
 	isAfterMark bool
 	source      *url.URL // see Media.Source
-	// discontinuityNumber is that of the latest media, or nil.
-	discontinuityNumber *int64
+	played      playedSegment
+}
+
+// playedSegment describes the latest media. playlistURL is nil before the first.
+type playedSegment struct {
+	playlistURL         *url.URL
+	discontinuityNumber int64
+	epoch               uint64 // of the latest that was not filler
+}
+
+// recordPlayed reports whether listed follows a discontinuity that only EXT-X-DISCONTINUITY-SEQUENCE states, as it does for
+// a playlist's first segment. Another variant's higher number may be a relay's mistake, so it also needs a new epoch.
+func (p *Player) recordPlayed(listed *listedSegment) (isAfterDiscontinuity bool) {
+	previous := p.played
+	p.played.playlistURL, p.played.discontinuityNumber = p.playlistURL, listed.discontinuityNumber
+	if sequence, isOwn := parseSequence(listed.getFirstURI()); isOwn {
+		p.played.epoch = sequence >> 32
+	}
+	if previous.playlistURL == nil || p.next.number != p.playlist.firstNumber || listed.discontinuityNumber <= previous.discontinuityNumber {
+		return false
+	}
+	return isSamePlaylist(previous.playlistURL, p.playlistURL) || p.played.epoch > previous.epoch
+}
+
+func isSamePlaylist(first, second *url.URL) bool {
+	return first.Host == second.Host && first.Path == second.Path
 }
 
 func (p *Player) receiveMedia(now time.Duration, media *download, data []byte) {
@@ -85,9 +109,7 @@ func (p *Player) playReceived(listed *listedSegment, uri string, kind requestKin
 		p.received = download{}
 	}
 	isFirstPiece := p.next.partIndex == 0
-	// A playlist states the discontinuity before its first segment only in EXT-X-DISCONTINUITY-SEQUENCE.
-	hasHigherNumber := p.discontinuityNumber != nil && listed.discontinuityNumber > *p.discontinuityNumber
-	p.discontinuityNumber = new(listed.discontinuityNumber)
+	hasHigherNumber := p.recordPlayed(listed)
 	p.isAfterMark = p.isAfterMark || isFirstPiece && (listed.isAfterDiscontinuity || hasHigherNumber)
 	media := Media{CapturedAt: listed.capturedAt, Size: p.size, ReceivedAt: p.receivedAt, IsAfterMark: p.isAfterMark}
 	media.Source = p.source

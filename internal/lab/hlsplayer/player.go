@@ -291,7 +291,7 @@ func (p *Player) handleMedia(now time.Duration, request *Request) error {
 		return nil
 	}
 	// Like hls.js, it continues in another variant only from an independent part, since the rendition may differ.
-	if last := p.playlistURL; last != nil && (last.Host != request.URL.Host || last.Path != request.URL.Path) {
+	if last := p.playlistURL; last != nil && !isSamePlaylist(last, request.URL) {
 		p.next.partIndex, p.size = 0, 0
 	}
 	previous := p.playlist

@@ -166,6 +166,23 @@ func TestDiscontinuitySequenceMarksTheFirstListedSegment(t *testing.T) {
 	d.expectEvents("segment 5 5 true", "segment 6 6 false")
 }
 
+func TestDiscontinuitySequenceOfAnotherVariantMarksOnlyANewEpoch(t *testing.T) {
+	const nextEpoch = 1 << 32
+	for _, test := range []struct {
+		firstNumber, index int
+		isMarked           bool
+	}{{5, nextEpoch, true}, {5, 7, false}, {4, nextEpoch, false}} {
+		d := startPlaying(t, false)
+		d.respond("http://a/high.m3u8?_HLS_msn=5", Response{Status: 410})
+		text := strings.Replace(formatMedia("", test.firstNumber, 5), "#EXT-X-PROGRAM", "#EXT-X-DISCONTINUITY-SEQUENCE:1\n#EXT-X-PROGRAM", 1)
+		d.serve("http://b/high.m3u8", strings.Replace(text, fmt.Sprint(firstSequence+5), fmt.Sprint(firstSequence+test.index), 1))
+		d.serveSegments("http://b", test.index)
+		if actual, expected := d.events[len(d.events)-1], fmt.Sprint("segment ", test.index, " 5 ", test.isMarked); actual != expected {
+			t.Errorf("%+v: got %q, expected %q", test, actual, expected)
+		}
+	}
+}
+
 func TestSessionEndsWhenNumbersJumpOrNoVariantIsLeft(t *testing.T) {
 	d := startPlaying(t, false)
 	d.serve("http://a/high.m3u8?_HLS_msn=5", formatMedia("", 6, 9))

@@ -37,6 +37,8 @@ func (w *Window) bridgeTimelines(next *Item) {
 	last := w.getLast()
 	fillerSeconds := uint64((last.Name.Offset + last.Name.Duration + w.fillerInterval - 1) / time.Second)
 	unusedCount := fillerSeconds - min(last.Listed.Media-last.Source.Media, fillerSeconds)
+	// Filler began as much later as the last segment arrived.
+	unusedCount += uint64(min(max(last.ArrivedAt-last.EndedAt, 0), timing.Retention).Round(time.Second) / time.Second)
 	count := w.countFreeNumbers(next, maxBridgeCount+unusedCount)
 	// A date may be less than a second before the end of the previous segment.
 	available := next.CaptureTime.Sub(last.CaptureTime) - last.Duration + time.Second/2
@@ -95,8 +97,9 @@ func (w *Window) appendDueFiller() {
 }
 
 // appendOverdueFiller gives a window that starts during an interruption the filler that others have listed by now.
+// A cached segment arrived later here than there. Unless it had expired, the stream may only be late, so its successor is awaited.
 func (w *Window) appendOverdueFiller(now time.Duration) {
-	if last := w.getLast(); last.ArrivedAt-last.EndedAt > timing.Retention {
+	if last := w.getLast(); last.ArrivedAt-last.EndedAt > timing.Retention || now-last.ArrivedAt > backlogAge {
 		for w.fillerAt = last.EndedAt + fillerTimeout; now >= w.fillerAt; {
 			w.appendDueFiller()
 		}

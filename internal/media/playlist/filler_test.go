@@ -106,6 +106,34 @@ func TestWindowThatStartsDuringAnInterruptionHasTheSameFiller(t *testing.T) {
 	}
 }
 
+func TestSegmentThatArrivesLateBeforeAnInterruptionKeepsTheNumbers(t *testing.T) {
+	for _, isFirst := range []bool{true, false} {
+		for age := time.Duration(0); age <= 5*time.Second; age += tickInterval {
+			b := newBroadcast()
+			late := &Window{}
+			if b.windows = append(b.windows, late); isFirst {
+				b.cutOff = late
+			}
+			b.send(4, time.Second, true)
+			b.cutOff = late
+			b.send(1, time.Second, true)
+			last := *b.windows[0].getLast()
+			b.wait(age)
+			last.ArrivedAt, b.cutOff = b.now, nil
+			late.Insert(last)
+			b.wait(9*time.Second - age)
+			if isFirst && late.getLast().Name != b.windows[0].getLast().Name {
+				t.Errorf("a window that starts after %v has\n%s\nexpected\n%s", age, render(late), render(b.windows[0]))
+			}
+			b.connect(b.now)
+			b.number++ // the most that a hall leaves
+			if b.send(3, time.Second, true); late.HasDiverged() || b.windows[0].HasDiverged() {
+				t.Errorf("isFirst %t, age %v: expected the last number %d in\n%s", isFirst, age, b.number-1, render(late))
+			}
+		}
+	}
+}
+
 func TestEndListsAShortSegmentThatHasAPicture(t *testing.T) {
 	b := newBroadcast()
 	b.send(4, time.Second, true)
@@ -114,5 +142,36 @@ func TestEndListsAShortSegmentThatHasAPicture(t *testing.T) {
 	b.windows[0].Insert(last)
 	if b.windows[0].Advance(b.now, true); !strings.HasSuffix(render(b.windows[0]), "0.30000,\n4294967300.m4s\n#EXT-X-ENDLIST\n") {
 		t.Errorf("got\n%s", render(b.windows[0]))
+	}
+}
+
+func TestFillerAfterALongSegmentIsNominalOnlyUntilTheLimit(t *testing.T) {
+	const duration = 1100 * time.Millisecond
+	for limit, expected := range map[time.Duration]time.Duration{time.Minute: time.Second, 2 * time.Second: duration} {
+		b := newBroadcast()
+		b.windows[0].SetNominalFillerUntil(time.Unix(0, int64(b.now+limit)))
+		b.send(6, duration, true)
+		if b.wait(20 * time.Second); b.windows[0].getLast().Name.Duration != expected {
+			t.Errorf("with a limit after %v, expected filler of %v in\n%s", limit, expected, render(b.windows[0]))
+		}
+	}
+}
+
+// An expected failure, with an entry under "Known issues" in the README.
+func TestFillerAgreesAfterAMissedShortSegment(t *testing.T) {
+	b := newBroadcast()
+	b.windows = append(b.windows, &Window{})
+	b.send(6, time.Second, true)
+	b.cutOff = b.windows[0]
+	b.send(1, 200*time.Millisecond, false)
+	b.wait(10 * time.Second)
+	startTimes := map[uint64]time.Duration{}
+	for _, i := range b.windows[0].listed {
+		startTimes[i.Listed.Media] = i.StartTime
+	}
+	for _, i := range b.windows[1].listed {
+		if other, isListed := startTimes[i.Listed.Media]; isListed && other != i.StartTime {
+			t.Skipf("XFAIL: number %d starts %v earlier than in the window that missed a segment", i.Listed.Media, other-i.StartTime)
+		}
 	}
 }

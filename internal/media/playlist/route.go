@@ -25,6 +25,9 @@ type Route struct {
 // HasListed reports whether a playlist of the session has had i, whole or in part.
 func (r *Route) HasListed(i *Item) bool { return i.Listed.Media <= r.listedNumber }
 
+// GetListedNumber returns the highest media sequence number that HasListed applies to, or 0.
+func (r *Route) GetListedNumber() uint64 { return r.listedNumber }
+
 // LimitGrowth leaves out the newest items if more than StartCount are new to the session, and some are not.
 func (r *Route) LimitGrowth(items []*Item) []*Item {
 	if index := slices.IndexFunc(items, func(i *Item) bool { return !r.HasListed(i) }); index > 0 {

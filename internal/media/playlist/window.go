@@ -45,6 +45,8 @@ const (
 	maxHoleFillerCount = MaxItemCount / 2
 	// maxLeadingGapDuration bounds ExtendLeadingGaps, and so a playlist to about 50 kB.
 	maxLeadingGapDuration = 10 * time.Minute
+	// maxFinalGapDuration covers the timeouts of a player at two frozen relays.
+	maxFinalGapDuration = 3 * ListedDuration
 	// pauseTimeout is how long after a silence the stream may take to state its pause.
 	pauseTimeout = 3 * time.Second
 	// maxBridgedGap is the longest step in decode time that filler covers. A longer one is a discontinuity.
@@ -69,12 +71,14 @@ type Window struct {
 	lastSequence segment.Sequence
 	fillerAt     time.Duration
 	// fillerInterval is at least the last segment's duration less fillerTolerance, so that filler does not overtake the source's numbers.
-	fillerInterval time.Duration
-	finalSequence  segment.Sequence // see SetFinalSequence
-	changedAt      time.Duration
-	overlappedAt   time.Duration // when a segment first started within the present filler, or 0
-	isEnded        bool
-	hasDiverged    bool
+	fillerInterval     time.Duration
+	finalSequence      segment.Sequence // see SetFinalSequence
+	nominalFillerUntil time.Time        // see SetNominalFillerUntil
+	changedAt          time.Duration
+	startedAt          time.Duration // when the first item was listed
+	overlappedAt       time.Duration // when a segment first started within the present filler, or 0
+	isEnded            bool
+	hasDiverged        bool
 }
 
 // GetItems returns the listed items, which later calls do not modify, and the incomplete segment after them or nil.
@@ -89,6 +93,9 @@ func (w *Window) HasDiverged() bool { return w.hasDiverged }
 
 // SetFinalSequence states the stream's last segment, so that the playlist ends with filler if it lacks that one.
 func (w *Window) SetFinalSequence(sequence segment.Sequence) { w.finalSequence = sequence }
+
+// SetNominalFillerUntil makes the filler after any segment captured before limit last 1 s, as in release 547cd82.
+func (w *Window) SetNominalFillerUntil(limit time.Time) { w.nominalFillerUntil = limit }
 
 // Insert offers a complete segment. It ignores one that it has seen or passed.
 func (w *Window) Insert(added Item) {
@@ -150,6 +157,7 @@ func (w *Window) Advance(now time.Duration, isFinal bool) (changed bool) {
 	previous := w.getLast()
 	if previous == nil {
 		w.start(now, isFinal)
+		w.startedAt = now
 	}
 	for len(w.listed) > 0 && w.listNext(now, isFinal) {
 	}
@@ -157,7 +165,7 @@ func (w *Window) Advance(now time.Duration, isFinal bool) (changed bool) {
 	case len(w.listed) == 0:
 	case isFinal:
 		w.markMissingEnd()
-	case previous == nil:
+	case !w.getLast().IsFiller() && w.getLast().ArrivedAt <= w.startedAt+RewindTimeout:
 		w.appendOverdueFiller(now)
 	case now >= w.fillerAt:
 		w.fillerAt = max(w.fillerAt, now-fillerDuration/2)
@@ -237,6 +245,17 @@ func ExtendLeadingGaps(items []*Item, age time.Duration) []*Item {
 	return append(gaps, items...)
 }
 
+// ListFinalGaps returns the items of a final playlist that has none of its segments, from firstNumber on. The last one
+// has the numbers last, and stands for the segment lastSequence, whose capture ended at endTime.
+func ListFinalGaps(firstNumber uint64, last Numbers, lastSequence segment.Sequence, endTime time.Time) (gaps []*Item) {
+	// Gaps need no initialization segment, and no relay may have one.
+	end := &Item{Name: Name{Sequence: lastSequence + 1}, Source: Numbers{last.Media + 1, last.Discontinuity}, CaptureTime: endTime, IsOpaque: true}
+	for distance := min(uint64(maxFinalGapDuration/fillerDuration), end.Source.Media-min(firstNumber, end.Source.Media)); distance > 0; distance-- {
+		gaps = append(gaps, newLeadingGap(end, distance))
+	}
+	return gaps
+}
+
 // listNext lists or discards the first pending segment, and returns false if that must wait.
 func (w *Window) listNext(now time.Duration, isFinal bool) bool {
 	if len(w.pending) == 0 || len(w.pending) == 1 && w.pending[0].Duration < minLastDuration && (!isFinal || !w.pending[0].HasPicture) {
@@ -300,7 +319,7 @@ func (w *Window) appendSegment(added *Item, isDiscontinuous bool) {
 	w.lastSequence, w.fillerAt = added.Name.Sequence, added.ArrivedAt+fillerTimeout
 	w.overlappedAt, w.fillerInterval = 0, fillerDuration
 	w.hasDiverged = w.hasDiverged || added.Listed.Media != added.Source.Media
-	if !added.IsOpaque && added.Duration > fillerDuration+fillerTolerance {
+	if !added.IsOpaque && added.Duration > fillerDuration+fillerTolerance && !added.CaptureTime.Before(w.nominalFillerUntil) {
 		w.fillerInterval = added.Duration
 	}
 }

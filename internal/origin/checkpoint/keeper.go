@@ -78,6 +78,11 @@ func (k *Keeper) FollowDirectory(sent *topology.Checkpoint) {
 		}
 		k.replaceLocked(merged, sent)
 	}
+	if current := k.Get(); sent != nil && current != nil && current.Includes(sent.GetID()) {
+		if applied := current.ApplyDeletionPage(sent); applied != current {
+			k.replaceLocked(applied, sent)
+		}
+	}
 	k.isConfirmed.Store(true)
 }
 
@@ -168,8 +173,8 @@ func (k *Keeper) CheckDeletions() error {
 		return errUnconfirmed
 	}
 	if current := k.Get(); current != nil && !current.OmittedDeletions.IsEmpty() {
-		return fmt.Errorf("the origin lacks the deletions of checkpoints %d to %d, which the directory has pruned and "+
-			"the peer hall has not supplied; see docs/recovery.md",
+		return fmt.Errorf("the origin lacks the deletions of checkpoints %d to %d, which neither the directory nor "+
+			"the peer hall has supplied; see docs/recovery.md",
 			current.OmittedDeletions.After+1, current.OmittedDeletions.Until)
 	}
 	return nil
@@ -209,10 +214,11 @@ func (k *Keeper) GetReport() *topology.CheckpointReport {
 	current := k.Get()
 	return &topology.CheckpointReport{
 		CheckpointID: current.GetID(), IsMergeable: current != nil && current.IsMergeable,
-		LacksVersion3Fields: current != nil && !current.HasVersion3Fields,
-		SavedVersion:        k.saved.Load().GetID().Version,
-		ErasedVersion:       min(k.erasedVersion.Load(), k.saved.Load().GetID().Version),
-		HighestEpoch:        k.options.Store.GetHighestEpoch(),
+		LacksVersion3Fields:  current != nil && !current.HasVersion3Fields,
+		AcceptsDeletionPages: true, MissingDeletions: current.GetMissingDeletions(),
+		SavedVersion:  k.saved.Load().GetID().Version,
+		ErasedVersion: min(k.erasedVersion.Load(), k.saved.Load().GetID().Version),
+		HighestEpoch:  k.options.Store.GetHighestEpoch(),
 	}
 }
 

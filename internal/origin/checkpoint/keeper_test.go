@@ -161,3 +161,23 @@ func TestCheckpointWithoutVersion3FieldsIsCompleted(t *testing.T) {
 		t.Errorf("it lacked the fields: %t, and lacks them: %t, with the revocation at %d; expected true, false and 1000", before, after, revokedAt)
 	}
 }
+
+func TestOmittedAndWaivedDeletionsComeInPages(t *testing.T) {
+	for name, disk := range map[string]*topology.Checkpoint{"old": makeCheckpoint(2, 0), "empty": nil} {
+		a, b := startHall(t, disk), startHall(t, disk)
+		a.FollowDirectory(makeCheckpoint(10, 6))
+		b.FollowDirectory(makeCheckpoint(10, 6))
+		a.poll(b, 0)
+		for _, span := range []topology.VersionSpan{{After: 4, Until: 6}, {Until: 4}} {
+			if missing := a.GetReport().MissingDeletions; missing.Until != span.Until || disk != nil && a.CheckDeletions() == nil {
+				t.Fatalf("%s: the hall asks for %+v, expected %+v; replay gives %v", name, missing, span, a.CheckDeletions())
+			}
+			page := makeCheckpoint(span.Until, span.After)
+			page.Version, page.OmittedDeletions.Until, page.DeletionPage = 10, 10, span
+			a.FollowDirectory(page)
+		}
+		if missing := a.GetReport().MissingDeletions; !missing.IsEmpty() || a.CheckDeletions() != nil || !a.isDeleted("c") || !a.isDeleted("f") {
+			t.Errorf("%s: the hall lacks %+v, and has deletions %v; replay gives %v", name, missing, a.Get().Deletions, a.CheckDeletions())
+		}
+	}
+}

@@ -10,6 +10,9 @@ import (
 
 func (s *session) listBroadcasts(request listRequest) (Listing, error) {
 	listing := Listing{CaughtUp: s.HasCaughtUp()}
+	if !listing.CaughtUp {
+		listing.CachedPeerID = s.GetComparedPeerID()
+	}
 	listing.MayLackRecords = s.MayLackRecords()
 	if view := s.GetView(); view != nil {
 		for _, assignment := range view.GetShardTable().ListAssignments(request.Stream)[1:] {

@@ -105,6 +105,9 @@ type Listing struct {
 	// CaughtUp is false if the hall has not caught up with its peer since it started, in which case
 	// broadcasts and segments may be missing.
 	CaughtUp bool `json:"caught_up"`
+	// CachedPeerID, without CaughtUp, is the peer of a cached view with which the hall has caught up. That is as good as
+	// CaughtUp for a reader whose own view has the same peer.
+	CachedPeerID string `json:"cached_peer_id,omitempty"`
 	// MayLackRecords is true if the hall has since missed traffic that its peer may have stored.
 	MayLackRecords bool `json:"may_lack_records,omitempty"`
 	// ShardEpochs has the first epoch of each shard that the stream has moved to, as far as the hall knows them.

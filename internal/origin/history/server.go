@@ -23,6 +23,8 @@ type Server struct {
 	HasCaughtUp   func() bool
 	GetStatus     func() Status
 	GetCheckpoint func() *topology.Checkpoint
+	// GetComparedPeerID returns the origin with which the hall has caught up, also without HasCaughtUp, or "".
+	GetComparedPeerID func() string
 	// MayLackRecords reports whether the peer may hold unacknowledged records that this hall has missed.
 	MayLackRecords func() bool
 	// GetView returns nil until the origin knows the cluster.

@@ -53,6 +53,7 @@ type attachment struct {
 	state attachmentState
 	// isAdmitted is false until a resume or a segment shows that the other hall has not refused it.
 	isAdmitted       bool
+	startedAt        time.Time    // of its open, less wire.LadderTerms.EndedInputAge
 	hasPartDemand    bool         // as last reported to the gateway
 	audience         int          // likewise
 	warning          string       // for the broadcaster and the operator, if it is accepted

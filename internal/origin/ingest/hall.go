@@ -193,6 +193,7 @@ func (h *Hall) setStatus(stream *streamState) {
 	// The last segments may have come too late to be shown, or may come in a backfill.
 	if !status.State.IsOnAir() {
 		extendLastSequence(&status, max(stream.lastStored, stream.lastAnnounced))
+		recordShowEnd(stream.live, &status)
 	}
 	stream.live.SetStatus(status)
 }

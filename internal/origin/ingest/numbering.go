@@ -1,8 +1,10 @@
 package ingest
 
 import (
+	"cmp"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/media"
 	"github.com/vokalo-live/vokalo/internal/origin/history"
 	"github.com/vokalo-live/vokalo/internal/origin/store"
@@ -77,4 +79,24 @@ func (a *attachment) findFirstNumber(now time.Time) (number, discontinuity uint6
 		age += timing.NominalSegmentDuration + confirmationDelay // leaves a number for a segment that may end until then
 	}
 	return last.header.ComputeNextSequenceNumber(age), discontinuity
+}
+
+// recordShowEnd states the numbers at which the playlists of the show end that status has taken off air.
+func recordShowEnd(stream *live.Stream, status *wire.Status) {
+	show, newest := cmp.Or(status.Show, status.Broadcast.Epoch), stream.GetNewestEntry(0)
+	if newest == nil || newest.Sequence.Epoch() < show {
+		return
+	}
+	last := newNumberedSegment(&newest.Segment, newest.CaptureTime.Add(newest.Duration))
+	if last == nil {
+		return
+	}
+	end := wire.ShowEnd{
+		Show: show, LastSequence: newest.Sequence, EndTime: last.endedAt,
+		Number: last.header.GetListedNumber(), Discontinuity: last.header.Numbers.Discontinuity,
+	}
+	if status.LastSequence > newest.Sequence { // one filler stands for the segments that were never shown
+		end.LastSequence, end.Number, end.EndTime = end.LastSequence+1, end.Number+1, end.EndTime.Add(timing.NominalSegmentDuration)
+	}
+	stream.RecordShowEnd(end)
 }

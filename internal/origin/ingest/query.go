@@ -55,7 +55,7 @@ func (h *Hall) handleQuery(attached *attachment, request wire.Query) {
 
 func (h *Hall) answerQueryLocked(attached *attachment, query *pendingQuery, entries []hashedEntry) {
 	conn := attached.gateway.conn
-	missing := wire.Missing{ID: attached.id, Repairable: h.options.IsPeerReachable()}
+	missing, isPeerReachable := wire.Missing{ID: attached.id}, h.options.IsPeerReachable()
 	sendMissing := func() {
 		if missing.Count > 0 {
 			conn.Send(missing)
@@ -67,6 +67,7 @@ func (h *Hall) answerQueryLocked(attached *attachment, query *pendingQuery, entr
 		if len(entries) > 0 && uint32(entries[0].Key.Sequence) == index {
 			listed, entries = &entries[0], entries[1:]
 		}
+		isRepairable := isPeerReachable && (listed == nil || !listed.IsLost)
 		switch {
 		case listed != nil && listed.State != store.Damaged && listed.HasDigest():
 			sendMissing()
@@ -75,8 +76,9 @@ func (h *Hall) answerQueryLocked(attached *attachment, query *pendingQuery, entr
 		// make broadcasters resend to a disk that is already behind.
 		case slices.Contains(query.written, index):
 			sendMissing()
-		case missing.Count == 0:
-			missing.First, missing.Count = index, 1
+		case missing.Count == 0 || missing.Repairable != isRepairable:
+			sendMissing()
+			missing.First, missing.Count, missing.Repairable = index, 1, isRepairable
 		default:
 			missing.Count++
 		}

@@ -44,11 +44,12 @@ type streamState struct {
 	show        uint32        // of that epoch, as replay names it
 	rate        float64       // reserved while the state is on air
 	changedAt   time.Time     // of State, or of the latest refusal
+	startedAt   time.Time     // attachment.startedAt of the broadcaster on air
 	cutGateway  string        // see topology.StreamReport
 	attachments []*attachment // several while a broadcaster moves between gateways
 	backfills   []*attachment // of any epoch; they do not affect Status
 
-	standby        []*attachment // of later epochs, each until its first chunk or query
+	standby        []*attachment // of later epochs or an ended one, each until its first chunk or query
 	hasDeferredEnd bool          // the broadcaster has ended while a takeover was on standby
 	fullRate       float64       // of the broadcaster's whole ladder, or 0; see wire.LadderTerms
 	offeredAt      time.Time     // of the latest upgrade offer
@@ -60,7 +61,9 @@ func (s *streamState) getReservedRate() (rate float64) {
 		rate = s.rate
 	}
 	for _, next := range s.standby {
-		rate = max(rate, next.rate)
+		if !next.followsItsEnd() {
+			rate = max(rate, next.rate)
+		}
 	}
 	return rate
 }
@@ -113,6 +116,7 @@ func (t *table) open(request *attachment, now time.Time) wire.OpenResult {
 	if request.isBackfill {
 		return t.openBackfill(request, now)
 	}
+	request.startedAt = now.Add(-request.ladder.EndedInputAge)
 	refusal := checkEpoch(request)
 	if refusal == nil && !t.hadReservation(request, now) {
 		refusal = t.checkCapacity(request, now)
@@ -121,7 +125,7 @@ func (t *table) open(request *attachment, now time.Time) wire.OpenResult {
 		return *refusal
 	}
 	t.queue.remove(stream.name)
-	if request.isEarly() || request.awaitsOtherHall() {
+	if request.isEarly() || request.awaitsOtherHall() || request.followsItsEnd() {
 		t.updateLoads(stream, -1)
 		request.state, stream.standby = attachmentStandby, append(stream.standby, request)
 		t.updateLoads(stream, 1)
@@ -137,6 +141,18 @@ func (t *table) open(request *attachment, now time.Time) wire.OpenResult {
 // isEarly reports whether a continues an epoch, and neither hall is known to have had a chunk of it.
 func (a *attachment) isEarly() bool {
 	return a.ladder.Continues != 0 && a.broadcast.Epoch > a.stream.lowestEpoch
+}
+
+// followsLaterBroadcast reports whether a, whose input has ended, would supersede a broadcaster that started after it.
+func (a *attachment) followsLaterBroadcast() bool {
+	isEndedNewcomer := a.ladder.EndedInputAge > 0 && a.ladder.Continues == 0 && !a.isResume
+	return isEndedNewcomer && a.stream.State.IsOnAir() && a.broadcast.Epoch > a.stream.Broadcast.Epoch && a.stream.startedAt.After(a.startedAt)
+}
+
+// followsItsEnd reports whether a resumes an epoch that has ended. It may only repeat that end, or be an attempt that has
+// lost the race of an earlier resume.
+func (a *attachment) followsItsEnd() bool {
+	return a.isResume && a.broadcast.Epoch == a.stream.endedEpoch
 }
 
 // isUnconfirmedTakeover applies to an attachment on standby.
@@ -162,6 +178,9 @@ func checkEpoch(request *attachment) *wire.OpenResult {
 		return &wire.OpenResult{Outcome: wire.OpenSuperseded, Message: describeFence(stream, broadcast.Epoch)}
 	case request.isEarly() && request.ladder.Continues < stream.lowestEpoch: // a change of ladder must not undo a takeover
 		return &wire.OpenResult{Outcome: wire.OpenSuperseded, Message: describeFence(stream, request.ladder.Continues)}
+	case request.followsLaterBroadcast():
+		message := fmt.Sprintf("epoch %d of stream %q began while this broadcast, whose input has ended, was waiting", stream.Broadcast.Epoch, stream.name)
+		return &wire.OpenResult{Outcome: wire.OpenSuperseded, Message: message}
 	case stream.Broadcast.Epoch == broadcast.Epoch && (stream.Broadcast.Format != broadcast.Format || !slices.Equal(stream.Broadcast.Renditions, broadcast.Renditions)):
 		return &wire.OpenResult{Outcome: wire.OpenInvalid, Message: fmt.Sprintf("epoch %d of stream %q was opened with other renditions or another format", broadcast.Epoch, stream.name)}
 	}
@@ -190,6 +209,9 @@ func (t *table) attach(request *attachment, now time.Time) {
 			stream.show = status.Show
 		}
 		stream.rate, stream.fullRate = request.rate, request.fullRate
+		if request.ladder.Continues == 0 || stream.startedAt.IsZero() {
+			stream.startedAt = request.startedAt
+		}
 		t.updateLoads(stream, 1)
 	}
 	request.state, stream.attachments = attachmentAccepted, append(stream.attachments, request)

@@ -170,3 +170,24 @@ func TestTakeoverMustFitItsGrantsHeadroom(t *testing.T) {
 		}
 	}
 }
+
+func TestEndedInputSupersedesOnlyAnEarlierBroadcast(t *testing.T) {
+	for name, test := range map[string]struct {
+		firstAge, secondAge time.Duration // the second opens 5 s after the first
+		expected            wire.OpenOutcome
+	}{
+		"running input":       {0, 0, wire.OpenAccepted},
+		"earlier broadcast":   {0, 4 * time.Second, wire.OpenAccepted},
+		"later broadcast":     {0, 6 * time.Second, wire.OpenSuperseded},
+		"earlier ended input": {2 * time.Second, 6 * time.Second, wire.OpenAccepted},
+	} {
+		broadcasts, _ := newObservedTable(10)
+		now := time.Unix(100, 0)
+		first, second := broadcasts.makeRequest("shop", 1, 1, now), broadcasts.makeRequest("shop", 2, 1, now)
+		first.ladder.EndedInputAge, second.ladder.EndedInputAge = test.firstAge, test.secondAge
+		broadcasts.open(first, now)
+		if outcome := broadcasts.open(second, now.Add(5*time.Second)).Outcome; outcome != test.expected {
+			t.Errorf("%s: the outcome is %v, expected %v", name, outcome, test.expected)
+		}
+	}
+}

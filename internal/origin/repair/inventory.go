@@ -39,6 +39,7 @@ func (s *Session) HandleInventory(ranges []store.Range, now time.Time) {
 // HandleExpired takes the answer to RequestExpired.
 func (s *Session) HandleExpired(ranges []store.Range, now time.Time) {
 	s.fences = map[store.StreamID]uint32{}
+	s.inventory.start(slices.Clone(ranges), visitDamaged) // the peer's inventory omits them, and its answer makes them gone
 	for _, keys := range ranges {
 		isNew, err := isExpiryNew(s.repairer.Store, keys)
 		if s.recordFailure(err); isNew {

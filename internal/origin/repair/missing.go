@@ -29,6 +29,7 @@ func findKeys(local Store, ranges []store.Range, limit int, selectKeys keySelect
 
 // visitMissing selects the keys that local has never stored or has found damaged. A record that is gone is not missing:
 // copying it again would undo retention or a deletion. Only the metadata of retained segments is.
+// In a range of the inventory, which has a Digest, it also selects the keys whose bytes must be compared.
 func visitMissing(local Store, keys store.Range, visit func(store.Key) bool) error {
 	goneLimit, err := local.FindGoneLimit(store.Key{Stream: keys.Stream, Sequence: keys.First})
 	if err != nil {
@@ -47,7 +48,7 @@ func visitMissing(local Store, keys store.Range, visit func(store.Key) bool) err
 		return true
 	}
 	for listed, err := range local.IterateEntries(keys) {
-		isMissing := listed.State == store.Damaged
+		isMissing := listed.State == store.Damaged || keys.Digest != 0 && local.NeedsComparison(listed)
 		if err == nil && listed.State == store.Expired && uint32(listed.Key.Sequence) >= store.FirstMetadataIndex {
 			isMissing, err = local.HasRetainedSegment(listed.Key)
 		}
@@ -63,8 +64,17 @@ func visitMissing(local Store, keys store.Range, visit func(store.Key) bool) err
 
 // visitUnverified selects the records that the peer's copy would replace.
 func visitUnverified(local Store, keys store.Range, visit func(store.Key) bool) error {
+	return visitEntries(local, keys, visit, func(listed store.Entry) bool { return listed.State == store.Present && local.IsUnverified(listed) })
+}
+
+// visitDamaged selects the records that local has stored and cannot read.
+func visitDamaged(local Store, keys store.Range, visit func(store.Key) bool) error {
+	return visitEntries(local, keys, visit, func(listed store.Entry) bool { return listed.State == store.Damaged })
+}
+
+func visitEntries(local Store, keys store.Range, visit func(store.Key) bool, isSelected func(store.Entry) bool) error {
 	for listed, err := range local.IterateEntries(keys) {
-		if err != nil || listed.State == store.Present && local.IsUnverified(listed) && !visit(listed.Key) {
+		if err != nil || isSelected(listed) && !visit(listed.Key) {
 			return err
 		}
 	}

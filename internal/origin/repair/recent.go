@@ -20,6 +20,7 @@ const (
 // RecentReader asks the peer hall for the digests of a stream's last segments, while this hall may lack them. It has a
 // connection of its own, so that no copy delays it.
 type RecentReader struct {
+	store       *store.Store
 	requests    chan recentRequest
 	isConnected atomic.Bool
 }
@@ -29,9 +30,9 @@ type recentRequest struct {
 	done   func([]store.Range)
 }
 
-// NewRecentReader returns a reader without a connection.
-func NewRecentReader() *RecentReader {
-	return &RecentReader{requests: make(chan recentRequest, maxRecentReadCount)}
+// NewRecentReader returns a reader without a connection. It supplies the limits of local.SetPeerLimit.
+func NewRecentReader(local *store.Store) *RecentReader {
+	return &RecentReader{store: local, requests: make(chan recentRequest, maxRecentReadCount)}
 }
 
 // ReadRecent never blocks. It calls done once, possibly before it returns: with the peer's result of
@@ -60,7 +61,21 @@ func (r *RecentReader) Serve(ctx context.Context, conn *link.Conn, hasCaughtUp f
 	}
 	r.isConnected.Store(true)
 	defer r.isConnected.Store(false)
+	ticker := time.NewTicker(pollInterval)
+	defer ticker.Stop()
+	var streams []store.StreamID // whose limits remain to be read
 	for !hasCaughtUp() {
+		if len(streams) > 0 && len(r.requests) == 0 {
+			recent, err := peer.GetRecent(ctx, streams[0])
+			if err != nil {
+				return
+			}
+			if len(recent) > 0 {
+				r.store.SetPeerLimit(store.Key{Stream: streams[0], Sequence: recent[len(recent)-1].Last})
+			}
+			streams = streams[1:]
+			continue
+		}
 		select {
 		case request := <-r.requests:
 			recent, err := peer.GetRecent(ctx, request.stream)
@@ -69,7 +84,10 @@ func (r *RecentReader) Serve(ctx context.Context, conn *link.Conn, hasCaughtUp f
 				return
 			}
 			request.done(recent)
-		case <-time.After(pollInterval):
+		case <-ticker.C:
+			if len(streams) == 0 {
+				streams = r.store.ListStreamsWithoutPeerLimit()
+			}
 		case <-conn.Done():
 			return
 		}

@@ -40,6 +40,7 @@ type Store interface {
 	AppendPlaceholder(placeholder store.Placeholder, done func(error)) error
 	HasRetainedSegment(key store.Key) (bool, error)
 	IsUnverified(listed store.Entry) bool
+	NeedsComparison(listed store.Entry) bool
 	MarkVerified() error
 	IsSpaceExhausted() bool
 }
@@ -98,6 +99,14 @@ func New(options Options) *Repairer { return &Repairer{Options: options} }
 // HasCaughtUp reports whether a whole comparison has completed since the process started. From then
 // on this hall holds every acknowledged segment, even if it loses its peer.
 func (r *Repairer) HasCaughtUp() bool { return r.comparedPeerID.Load() != nil }
+
+// GetComparedPeerID returns the origin on which HasCaughtUp rests, or "".
+func (r *Repairer) GetComparedPeerID() string {
+	if compared := r.comparedPeerID.Load(); compared != nil {
+		return *compared
+	}
+	return ""
+}
 
 // ForgetOtherPeers revokes HasCaughtUp if it rests on another origin than peerID, as one that an outdated view has named.
 // An empty peerID proves nothing: the peer may have yet to register with a restored directory.

@@ -273,6 +273,8 @@ func (s *Session) HandleUnavailable(result history.Result) {
 	for _, key := range s.requested[:count] {
 		if result.Availability != history.Gone {
 			s.appendPlaceholder(s.latest, store.NewLostPlaceholder(key, result.DigestTag))
+		} else if uint32(key.Sequence) <= history.MaxSegmentIndex {
+			s.appendPlaceholder(s.latest, store.NewGonePlaceholder(key))
 		}
 	}
 	s.requested = s.requested[count:]

@@ -41,8 +41,9 @@ type appendRequest struct {
 }
 
 // Append queues record and never blocks. If it returns nil, done is called exactly once: with nil
-// after the record is durable (a repeat of the same bytes included), or with ErrConflict, ErrFull, ErrExpired
-// or the store's failure. done runs on a goroutine of the store and must not block. The caller
+// after the record is durable (a repeat of the same bytes included), or with ErrConflict, ErrFull, ErrExpired,
+// ErrDamaged (see Record.IsFromClient) or the store's failure.
+// done runs on a goroutine of the store and must not block. The caller
 // must not modify the record before then.
 func (s *Store) Append(record *Record, done func(error)) error {
 	if err := record.validate(); err != nil {
@@ -230,6 +231,8 @@ func (b *batcher) addRequest(request appendRequest) (isQueued bool, err error) {
 	earlier, pending := b.findNewest(key, indexed)
 	if earlier != nil && record.IsFromClient && earlier.excludes(record) {
 		return false, ErrConflict
+	} else if earlier != nil && record.IsFromClient && earlier.isExpiredPlaceholder() { // which has no digest to compare
+		return false, ErrExpired
 	}
 	// A repeat of a record that is being written is written again, since that write can still fail.
 	if earlier != nil && !earlier.isPlaceholder() {
@@ -245,6 +248,10 @@ func (b *batcher) addRequest(request appendRequest) (isQueued bool, err error) {
 		case pending == filling:
 			filling.requests = append(filling.requests, request)
 			return true, nil
+		// Only the peer hall's copy shows which bytes of this digest were acknowledged, and no comparison is to come.
+		case pending == nil && record.IsFromClient && b.store.isVerified.Load() &&
+			b.store.files.getState(*indexed) == Damaged && b.store.requestRepair(*indexed):
+			return false, ErrDamaged
 		case indexed == nil || request.isRewrite || b.store.files.getState(*indexed) != Present:
 		case key.isMetadata():
 			return false, b.store.Err()
@@ -258,6 +265,9 @@ func (b *batcher) addRequest(request appendRequest) (isQueued bool, err error) {
 	}
 	if indexed != nil && !indexed.isPlaceholder() && !key.isMetadata() {
 		filling.replacedFiles = append(filling.replacedFiles, indexed.file)
+	}
+	if record.IsFromClient && !b.store.isVerified.Load() {
+		b.store.clientWrites.addKey(key)
 	}
 	offset := uint32(filling.length)
 	added := filling.addFrame(key, request.size, request)
@@ -290,10 +300,11 @@ func (s *Store) startComparison(request appendRequest, record *Record, indexed e
 		switch {
 		case err == nil && bytes.Equal(stored.Header, record.Header) && slices.EqualFunc(stored.Parts, record.Parts, bytes.Equal):
 			err = s.Err()
-		case err == nil:
+		case err == nil && !s.mayReplace(record, indexed.file):
 			err = ErrConflict
-		case err == ErrDamaged || err == ErrExpired:
-			if err = s.Append(record, request.done); err == nil {
+		case err == nil || err == ErrDamaged || err == ErrExpired:
+			request.record, request.isRewrite = record, err == nil
+			if err = s.enqueueRequest(request); err == nil {
 				s.queuedBytes.Add(-int64(request.size))
 				return
 			}

@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -122,6 +123,48 @@ func TestTruncationOfAnUnindexedFileIsDamage(t *testing.T) {
 		t.Errorf("the truncated record gives %v, expected ErrDamaged", err)
 	}
 	requireRecords(t, s, records[:2])
+}
+
+func TestDeletionOfAnUnindexedFileIsDamage(t *testing.T) {
+	records, disk := makeRecords(1, 4), storetest.NewDisk()
+	first := openStepper(t, disk, store.Options{})
+	err := first.AppendPlaceholder(store.NewLostPlaceholder(records[2].Key(), 0), func(error) {})
+	if err = errors.Join(err, commitRecords(first, records[:2]...)); err != nil {
+		t.Fatal(err)
+	}
+	disk.ModifyFiles(func(name string, data []byte) []byte {
+		if strings.HasSuffix(name, ".log") {
+			return nil
+		}
+		return data
+	})
+	for start := range 2 {
+		disk = disk.CopyAfterPowerLoss(nil)
+		s := openStore(t, disk, store.Options{})
+		for _, record := range records[:3] {
+			if err := readBack(t, s, record); err != store.ErrDamaged {
+				t.Errorf("after start %d, record %s gives %v, expected ErrDamaged", start, record.Header, err)
+			}
+		}
+		appendRecords(t, s, records[3:])
+		requireRecords(t, s, records[3:])
+		s.Close()
+	}
+}
+
+func TestEntryFileSurvivesAPowerLoss(t *testing.T) {
+	records, disk := makeRecords(1, 1), storetest.NewDisk()
+	appendRecords(t, openStore(t, disk, store.Options{}), records)
+	disk = disk.CopyAfterPowerLoss(nil)
+	disk.ModifyFiles(func(name string, data []byte) []byte {
+		if strings.HasSuffix(name, ".log") {
+			clear(data)
+		}
+		return data
+	})
+	if err := readBack(t, openStore(t, disk, store.Options{}), records[0]); err != store.ErrDamaged {
+		t.Errorf("the record of the lost block gives %v, expected ErrDamaged", err)
+	}
 }
 
 func TestIndexReplacesTheEntryFile(t *testing.T) {

@@ -91,6 +91,9 @@ func (w *logWriter) prepareFiles(next *batch) error {
 			return err
 		}
 	}
+	if err := w.store.saveClientWrites(); err != nil {
+		return err
+	}
 	if w.handle != nil {
 		if isIntact, err := w.store.checkFile(w.file); isIntact || err != nil {
 			return err

@@ -62,6 +62,9 @@ func NewExpiredPlaceholder(keys Range) Placeholder {
 	return Placeholder{key: Key{keys.Stream, keys.Last}, value: uint64(Expired)}
 }
 
+// NewGonePlaceholder states that the peer hall has deleted a segment. It replaces only an entry that is Damaged.
+func NewGonePlaceholder(key Key) Placeholder { return Placeholder{key: key, value: uint64(Expired)} }
+
 func (e *entry) isPlaceholder() bool { return e.length == 0 }
 
 func (e *entry) isGoneLimit() bool { return e.isPlaceholder() && e.key.Sequence == goneLimitSequence }
@@ -97,6 +100,15 @@ func (b *batcher) addPlaceholder(request appendRequest) (isQueued bool, err erro
 		return false, b.store.handleIndexError(err)
 	} else if isGone && !added.isGoneLimit() || b.store.IsDeleted(added.key) {
 		return false, nil
+	}
+	if added.isExpiredPlaceholder() && !added.key.isMetadata() {
+		if indexed == nil || b.store.files.getState(*indexed) != Damaged {
+			return false, nil
+		}
+		if !indexed.isPlaceholder() && b.filling.findEntry(added.key) == nil {
+			b.filling.replacedFiles = append(b.filling.replacedFiles, indexed.file)
+		}
+		indexed = nil
 	}
 	for _, earlier := range []*entry{b.filling.findEntry(added.key), indexed} {
 		if earlier == nil || added.isGoneLimit() && earlier.digest < added.digest {
@@ -138,7 +150,7 @@ func (s *Store) MarkVerified() error {
 	if s.isVerified.Swap(true) {
 		return nil
 	}
-	return errors.Join(s.unverifiedFrom.removeMarkers(0, math.MaxUint32), s.fileSystem.SyncDirectory())
+	return errors.Join(s.unverifiedFrom.removeMarkers(0, math.MaxUint32), s.clientWrites.removeAll(), s.fileSystem.SyncDirectory())
 }
 
 // markUnverified precedes the creation of log file number.

@@ -28,6 +28,8 @@ type Entry struct {
 	Digest uint64
 	Size   int // of the encoded record
 	State  State
+	// IsLost: it is Damaged, and the peer hall cannot deliver it either.
+	IsLost bool
 
 	indexed entry
 }
@@ -43,7 +45,9 @@ func (s *Store) List(keys Range, limit int) ([]Entry, error) {
 }
 
 func (s *Store) describeEntry(indexed entry) Entry {
-	return Entry{Key: indexed.key, Digest: indexed.digest, Size: int(indexed.length), State: s.files.getState(indexed), indexed: indexed}
+	described := Entry{Key: indexed.key, Digest: indexed.digest, Size: int(indexed.length), State: s.files.getState(indexed), indexed: indexed}
+	described.IsLost = described.State == Damaged && (indexed.isLostPlaceholder() || s.files.isLost(indexed))
+	return described
 }
 
 // HasRetainedSegment reports whether the epoch of key has a segment that is neither expired nor deleted.
@@ -121,10 +125,17 @@ func (s *Store) Read(listed Entry) (*Record, error) {
 	if state == Expired {
 		return nil, ErrExpired
 	}
-	if s.options.OnDamage != nil && !s.files.isLost(listed.indexed) {
-		s.options.OnDamage(listed.Key)
-	}
+	s.requestRepair(listed.indexed)
 	return nil, ErrDamaged
+}
+
+// requestRepair takes an entry that is Damaged. It returns false if no copy from the peer hall can be expected.
+func (s *Store) requestRepair(indexed entry) bool {
+	if s.options.OnDamage == nil || s.files.isLost(indexed) {
+		return false
+	}
+	s.options.OnDamage(indexed.key)
+	return true
 }
 
 func (s *Store) readFrameBody(file logFile, indexed entry) ([]byte, error) {

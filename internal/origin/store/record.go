@@ -24,7 +24,8 @@ type Record struct {
 	Parts  [][]byte
 	// IsPeerCopy lets Append replace other bytes; see Store.IsUnverified. It is not encoded.
 	IsPeerCopy bool
-	// IsFromClient keeps the record from replacing the placeholder of a lost one with another digest. It is not encoded.
+	// IsFromClient keeps the record from replacing the placeholder of a lost one with another digest, and from
+	// replacing, after MarkVerified, a damaged one that the peer hall may still deliver. It is not encoded.
 	IsFromClient bool
 	// UnverifiedSince is 0 unless Read found the record unverified. It is then the time, in Unix microseconds, of that
 	// store's first unverified write. It is not encoded.

@@ -26,6 +26,9 @@ func (s *Store) recoverState() (nextFileNumber uint32, err error) {
 	if err != nil {
 		return 0, err
 	}
+	if err := s.clientWrites.loadFiles(); err != nil {
+		return 0, err
+	}
 	runs, err := s.openRuns(runFiles)
 	if err != nil {
 		return 0, err
@@ -43,9 +46,15 @@ func (s *Store) recoverState() (nextFileNumber uint32, err error) {
 	isIndexed := func(number uint32) bool {
 		return slices.ContainsFunc(runs, func(r *run) bool { return r.firstFile <= number && number <= r.lastFile })
 	}
-	for _, number := range entryFiles {
-		if isIndexed(number) || s.files.find(number).number == 0 {
-			s.removeEntryFile(number)
+	for _, file := range entryFiles {
+		isNeeded := !isIndexed(file.number) && file.number >= s.files.getRetentionFloor()
+		if isNeeded && s.files.find(file.number).number == 0 {
+			if isNeeded, err = s.restoreMissingFile(file); err != nil {
+				return 0, err
+			}
+		}
+		if !isNeeded {
+			s.removeEntryFile(file.number)
 		}
 	}
 	for _, file := range s.files.list() {
@@ -65,7 +74,7 @@ func (s *Store) recoverState() (nextFileNumber uint32, err error) {
 }
 
 // loadFileNames registers the log files, removes temporary files and ignores unrelated ones.
-func (s *Store) loadFileNames() (runFiles []runFile, floors, entryFiles []uint32, err error) {
+func (s *Store) loadFileNames() (runFiles []runFile, floors []uint32, entryFiles []logFile, err error) {
 	infos, err := s.fileSystem.ListFiles()
 	if err != nil {
 		return nil, nil, nil, err
@@ -86,7 +95,7 @@ func (s *Store) loadFileNames() (runFiles []runFile, floors, entryFiles []uint32
 		case matches(floorNameFormat, &first, &version):
 			floors = append(floors, first)
 		case matches(entryFileNameFormat, &first, &version):
-			entryFiles = append(entryFiles, first)
+			entryFiles = append(entryFiles, logFile{number: first, modifiedAt: info.ModifiedAt})
 		case matches(unverifiedNameFormat, &first, &version):
 			s.unverifiedFrom.loadName(info.Name)
 			s.unverifiedSince.Store(max(s.unverifiedSince.Load(), uint64(info.ModifiedAt.UnixMicro())))
@@ -94,7 +103,7 @@ func (s *Store) loadFileNames() (runFiles []runFile, floors, entryFiles []uint32
 			temporaryNames = append(temporaryNames, info.Name)
 			continue
 		default:
-			for _, markers := range []*markerSet{s.identities, s.orphanFiles, s.scrubCursor} {
+			for _, markers := range []*markerSet{s.identities, s.orphanFiles, s.scrubCursor, s.clientWrites.files} {
 				markers.loadName(info.Name)
 			}
 			continue
@@ -148,20 +157,28 @@ func (s *Store) openRuns(runFiles []runFile) (runs []*run, err error) {
 	return runs, nil
 }
 
-func (s *Store) scanLogFile(file logFile) error {
+// scanExistingFrames returns the zero value for a file of restoreMissingFile.
+func (s *Store) scanExistingFrames(file logFile) (scanResult, error) {
 	handle, err := s.fileSystem.OpenFile(file.getName())
-	if err != nil {
-		return err
+	if err != nil && file.size == 0 {
+		return scanResult{}, ignoreNotExist(err)
+	} else if err != nil {
+		return scanResult{}, err
 	}
 	defer handle.Close()
 	if err := handle.Sync(); err != nil {
-		return err
+		return scanResult{}, err
 	}
 	source := io.NewSectionReader(tolerantReader{handle}, 0, file.size)
 	scanned, err := scanFrames(source, file)
 	if err == nil && scanned.hasDamage {
 		err = salvageFrames(source, file, &scanned)
 	}
+	return scanned, err
+}
+
+func (s *Store) scanLogFile(file logFile) error {
+	scanned, err := s.scanExistingFrames(file)
 	if err == nil {
 		err = s.addUnscannedEntries(file, &scanned)
 	}

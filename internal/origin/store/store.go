@@ -81,6 +81,7 @@ type Store struct {
 	verificationMutex                                    sync.Mutex // orders changes of unverifiedFrom and isVerified
 	isVerified                                           atomic.Bool
 	unverifiedSince                                      atomic.Uint64 // see Record
+	clientWrites                                         *clientWrites
 
 	// Owned by Erase.
 	erased     Deletions // nil until it has succeeded
@@ -147,6 +148,7 @@ func recoverStore(fileSystem FileSystem, options Options, logger *slog.Logger) (
 		orphanFiles:    newMarkerSet(fileSystem, orphanNameFormat),
 		unverifiedFrom: newMarkerSet(fileSystem, unverifiedNameFormat),
 		scrubCursor:    newMarkerSet(fileSystem, scrubNameFormat),
+		clientWrites:   newClientWrites(fileSystem),
 		sweptFiles:     map[uint32]sweptFile{},
 	}
 	readSlots := make(chan struct{}, maxRepeatReadCount)
@@ -176,6 +178,9 @@ func (s *Store) Close() error {
 		s.writers.Wait()
 		close(s.stopping)
 		s.maintainers.Wait()
+		s.verificationMutex.Lock()
+		s.clientWrites.closeFile()
+		s.verificationMutex.Unlock()
 		s.index.close()
 	})
 	return s.Err()

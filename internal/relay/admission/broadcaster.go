@@ -20,7 +20,8 @@ func (c *Controller) AdmitBroadcaster(now time.Time, client Client, rate float64
 	size := queueSize{rate: rate, broadcasterCount: 1}
 	heldRate := c.ledger.GetEncoderRate(client.Stream)
 	added := ledger.Cost{Kind: ledger.KindSeller, Rate: max(rate-heldRate, 0)}
-	var fits bool
+	var fits, isBelowLimit bool
+	arrivedAt := now.Add(-client.Waited)
 	switch {
 	case client.Resume:
 		if !c.acceptsResume(now, client) || !c.fits(c.getResumePriority(client, ledger.KindSeller), added) {
@@ -37,7 +38,7 @@ func (c *Controller) AdmitBroadcaster(now time.Time, client Client, rate float64
 		return c.repeatRefusal(now, client)
 	default:
 		// As with viewers, the last newcomer may extend beyond its limit.
-		isBelowLimit := c.getFree(ledger.PrioritySeller)+heldRate > 0
+		isBelowLimit = c.getFree(ledger.PrioritySeller)+heldRate > c.queue.sellers.sumEarlierRates(now, client.Stream, arrivedAt)
 		fits = c.accepting && isBelowLimit && c.ledger.Fits(ledger.PriorityResume, added)
 		if target := c.drawGateway(client, rate, fits); target != nil {
 			return Decision{Action: Redirect, URL: target.PublicURL}
@@ -51,7 +52,11 @@ func (c *Controller) AdmitBroadcaster(now time.Time, client Client, rate float64
 	case !c.accepting:
 		return c.redirectOrDecline(client, maxJoinHops)
 	}
-	return c.enqueue(now, size, client)
+	decision := c.enqueue(now, size, client)
+	if !isBelowLimit { // one that is too large for the free capacity must not block the others
+		c.queue.sellers.addSeller(waitingSeller{client.Stream, added.Rate, arrivedAt, now.Add(decision.RetryAfter + sellerRetryGrace)})
+	}
+	return decision
 }
 
 // drawGateway returns a better gateway for a new broadcaster, or nil. One that was redirected stays wherever it fits.
@@ -79,6 +84,13 @@ func (c *Controller) AdmitEncoder(now time.Time, stream string) *ledger.Entry {
 	if c.self.Tier == topology.TierCloud || !c.accepting {
 		return nil
 	}
+	return c.ledger.Open(now, stream, ledger.Cost{Kind: ledger.KindEncoder})
+}
+
+// OpenBacklog opens the entry of an encoder that an earlier process had admitted, so that a drain waits for its backlog.
+func (c *Controller) OpenBacklog(now time.Time, stream string) *ledger.Entry {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	return c.ledger.Open(now, stream, ledger.Cost{Kind: ledger.KindEncoder})
 }
 
@@ -119,6 +131,16 @@ func (c *Controller) AdmitSubscription(streamRate float64, isResume bool) bool {
 		return c.ledger.GetReserved()+2*streamRate < ledger.PaceShare*c.self.EgressRate
 	}
 	return c.ledger.Fits(ledger.PriorityResume, ledger.Cost{Kind: ledger.KindSubscriptions, Rate: max(2*streamRate, 1)})
+}
+
+// IsFullParent reports whether subscriptions take ledger.GetParentShare of the link, or would before the subscribers
+// have heard of that.
+func (c *Controller) IsFullParent() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	rate := c.ledger.GetTotal(ledger.KindSubscriptions).Rate
+	limit := c.cluster.parentShare * c.ledger.GetLinkRate()
+	return !isAdmissionDisabled && rate > 0 && rate+c.forecast.getParentGrowth() >= limit
 }
 
 // LargeSubscriptionShare of the link is the rate from which a few subscriptions that are admitted together could

@@ -65,6 +65,7 @@ const (
 // cluster is what a relay knows of the others.
 type cluster struct {
 	ownShares    ledger.Shares
+	parentShare  float64 // see ledger.GetParentShare; 0 before the first view
 	maxLoad      float64 // of viewers, or 0 before the first view; see ledger.Links.ComputeMaxViewerRate
 	peers        []*peer
 	peersByID    map[string]*peer
@@ -118,6 +119,7 @@ func (c *Controller) SetView(view *topology.View) {
 	fleet := links.ComputeFleet(c.settings.ReserveFactor)
 	c.ledger.SetFleet(fleet)
 	k.ownShares = ledger.GetShares(c.self.Tier, fleet)
+	k.parentShare = ledger.GetParentShare(c.self.Tier, fleet)
 	c.indexPeers(fleet)
 	k.maxLoad = links.ComputeMaxViewerRate(c.self.Tier, c.self.EgressRate, c.settings.ReserveFactor)
 }

@@ -67,6 +67,8 @@ type Controller struct {
 	refill     refill
 	unanswered unansweredMeter
 	tickets    ticketHistory
+	starts     startSchedule
+	revocable  revocable
 	queue      queue
 	popularity popularity
 	leaving    []*ledger.Entry // asked to move within leavingTime
@@ -149,6 +151,7 @@ func (c *Controller) Tick(now time.Time, evidence *ledger.Evidence) ledger.Estim
 	c.popularity.decay(elapsed)
 	c.refreshStaleLoads(now)
 	c.refill.advance()
+	c.starts.advance(now, c.getSpareRate())
 	c.tickets.advance(now)
 	c.advanceForecast(elapsed)
 	c.queue.allStreams.setMinimumWait(c.getSupply(ledger.PriorityCrowd))

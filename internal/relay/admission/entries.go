@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/relay/ledger"
+	"github.com/vokalo-live/vokalo/internal/timing"
 )
 
 // Open adds an entry without asking whether it fits. The caller must pass it to Release.
@@ -62,6 +63,8 @@ func (c *Controller) recordDeparture(viewer *ledger.Entry) {
 func (c *Controller) SetSubscriptions(count int, rate float64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	// A new subscription may begin with all of the cache, which is written ahead of the viewers' segments.
+	c.starts.backlog += max(rate-c.ledger.GetTotal(ledger.KindSubscriptions).Rate, 0) * timing.Retention.Seconds()
 	c.ledger.SetSubscriptions(count, rate)
 }
 

@@ -54,7 +54,5 @@ func (c *Controller) getIntakeHold() float64 {
 func (c *Controller) GetIntakeHeadroom() (linkRate float64, clientCount int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	linkRate = c.ledger.GetLinkRate()
-	spare := ledger.PaceShare*linkRate - c.ledger.GetReserved()
-	return max(intakeSpareShare*spare, refusalLinkShare*linkRate), c.countClients()
+	return max(intakeSpareShare*c.getSpareRate(), refusalLinkShare*c.ledger.GetLinkRate()), c.countClients()
 }

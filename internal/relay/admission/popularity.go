@@ -12,6 +12,9 @@ const (
 	hotRequestCount      = 2.5 // within about demandHorizon, at this relay
 	dominantRequestCount = 10
 	dominantShare        = 0.2 // of this relay's requests
+	// crowdRequestCount exceeds the retries of a few queued viewers. A move is not retried so, and counts moveRequestWeight times.
+	crowdRequestCount = 40
+	moveRequestWeight = 4
 )
 
 // popularity counts recent requests per stream at this relay alone, so it reacts within a burst's first requests.
@@ -38,6 +41,11 @@ func (p *popularity) isHot(streamHash uint64) bool { return p.counts[streamHash]
 // isDominant reports whether the stream could lock the others out.
 func (p *popularity) isDominant(streamHash uint64) bool {
 	return p.counts[streamHash] >= max(dominantRequestCount, dominantShare*p.total)
+}
+
+// hasCrowd reports whether the stream has enough viewers here to be worth a part of a full parent's reserve.
+func (p *popularity) hasCrowd(streamHash uint64) bool {
+	return p.isDominant(streamHash) && p.counts[streamHash] >= crowdRequestCount
 }
 
 func (p *popularity) hasDominantStream() bool { return p.isDominant(p.dominantHash) }

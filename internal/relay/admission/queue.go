@@ -42,6 +42,7 @@ type queue struct {
 
 	// allStreams orders the viewers of dominant streams, behind any older ticket. smallStreams orders the others among themselves.
 	allStreams, smallStreams waitOrder
+	sellers                  sellerQueue
 	// reportedRates holds total.rate as of the latest hints, oldest first. That one is as old as the reports in the latest.
 	reportedRates [3]float64
 	// Queued clients get servedRate per second, of which served is since the latest tick.
@@ -88,7 +89,7 @@ func (q *waitOrder) findBucket(supply float64) (bucket int) {
 
 // getSupply returns the rate per second that the relay expects to admit at priority, or to spill.
 func (c *Controller) getSupply(priority ledger.Priority) float64 {
-	return max(c.getFree(priority), 0) + (c.forecast.releaseRate + c.cluster.spillRate)
+	return max(c.getFree(priority)+c.getRevocableRate(), 0) + (c.forecast.releaseRate + c.cluster.spillRate)
 }
 
 func (q *queue) advance(now time.Time, elapsed time.Duration) {

@@ -27,6 +27,30 @@ func TestReturningSellerPassesTheQueue(t *testing.T) {
 	}
 }
 
+func TestNewSellerDoesNotOvertakeAWaitingOne(t *testing.T) {
+	for _, hasReturned := range []bool{true, false} {
+		c := newTestCluster(5, 1)
+		relay := c.relays["edge-0"]
+		admitSeller := func(stream string, waited time.Duration) Decision {
+			return relay.AdmitBroadcaster(c.now, Client{Stream: stream, Pinned: true, Waited: waited}, testSellerRate, nil)
+		}
+		leaving := admitSeller("leaving", 0)
+		c.fillWithSellers(relay)
+		hint := admitSeller("waiting", time.Minute).RetryAfter
+		relay.Release(leaving.Entry)
+		if decision := admitSeller("newcomer", 0); decision.Action != Queue {
+			t.Errorf("the newcomer's decision is %+v, expected Queue", decision)
+		}
+		next, waited := "waiting", time.Minute
+		if !hasReturned {
+			c.now, next, waited = c.now.Add(hint+time.Second), "newcomer", hint+2*time.Second
+		}
+		if decision := admitSeller(next, waited); decision.Action != Admit {
+			t.Errorf("the decision for %q is %+v, expected Admit", next, decision)
+		}
+	}
+}
+
 // checkReserve fails unless the other relays can take the load of edge-0.
 func (c *testCluster) checkReserve(t *testing.T) {
 	t.Helper()

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/relay/ledger"
+	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -47,13 +48,27 @@ type ViewerRequest struct {
 	Requested   int         // index into Rates
 	Current     int         // with Resume: the lowest rendition that it may get
 	AcceptLower bool
+	// Unavailable has the renditions that this relay does not receive, if its parent is too full to add any.
+	Unavailable segment.RenditionSet
 	// Entry is changed by Admit, instead of a new one being opened. It is that of an HLS session's playlists, or nil.
 	Entry *ledger.Entry
 	// ReplacesSession says that the viewer's previous connection is still attached here, and is about to be closed.
 	ReplacesSession bool
 	// TicketID is that of its queue ticket, or 0. AdmitViewer clears it, and Waited, if the ticket has been used here.
-	TicketID   uint64
-	IsRepeated bool // an earlier call for this request returned Subscribe
+	TicketID uint64
+	// IsRevocable says that its reservation would give way to other newcomers, so it takes none of theirs.
+	IsRevocable bool
+	IsRepeated  bool // an earlier call for this request returned Subscribe
+}
+
+// findAvailableRendition returns preferred, or if that is unavailable, the lowest available rendition up to the requested one.
+func (r *ViewerRequest) findAvailableRendition(preferred int) int {
+	for index := 0; index <= r.Requested && r.Unavailable.Has(preferred); index++ {
+		if !r.Unavailable.Has(index) {
+			return index
+		}
+	}
+	return preferred
 }
 
 // getCost returns what the viewer would hold at rendition. Until Rates are known, that is a typical viewer's rate.
@@ -76,6 +91,7 @@ func (c *Controller) AdmitViewer(now time.Time, request *ViewerRequest) Decision
 	if request.Rates != nil {
 		c.ledger.RecordViewerRequest(c.getCost(request, request.Requested))
 	}
+	c.exemptCrowd(request)
 	if request.Resume {
 		return c.admitResumingViewer(now, request)
 	}
@@ -83,6 +99,23 @@ func (c *Controller) AdmitViewer(now time.Time, request *ViewerRequest) Decision
 	decision := c.admitNewViewer(now, request)
 	c.tickets.recordDecision(now, request, decision)
 	return decision
+}
+
+// exemptCrowd clears request.Unavailable for a stream with a crowd. Its one subscription puts this relay's capacity to
+// use, and the directory gives such a stream further holders.
+func (c *Controller) exemptCrowd(request *ViewerRequest) {
+	if request.Unavailable == 0 {
+		return
+	}
+	streamHash := topology.HashString(request.Stream)
+	if request.Handoff == wire.HandoffRebalance && !request.IsRepeated && request.Unavailable.Has(request.Requested) {
+		for range moveRequestWeight {
+			c.popularity.record(streamHash)
+		}
+	}
+	if c.popularity.hasCrowd(streamHash) {
+		request.Unavailable = 0
+	}
 }
 
 func (c *Controller) admitNewViewer(now time.Time, request *ViewerRequest) Decision {
@@ -93,6 +126,9 @@ func (c *Controller) admitNewViewer(now time.Time, request *ViewerRequest) Decis
 	mayLower := request.AcceptLower && !c.settings.DisableAdmitLow
 	if mayLower && c.getFree(ledger.PriorityUpgrade) < requestedRate+c.ledger.GetViewerTotal().Deficit {
 		rendition = 0
+	}
+	if mayLower {
+		rendition = request.findAvailableRendition(rendition)
 	}
 	cost, streamHash := c.getCost(request, rendition), topology.HashString(request.Stream)
 	if !request.IsRepeated {
@@ -115,13 +151,20 @@ func (c *Controller) admitNewViewer(now time.Time, request *ViewerRequest) Decis
 	if c.popularity.isDominant(streamHash) {
 		priority, isItsTurn = ledger.PriorityCrowd, c.queue.allStreams.hasWaitedEnough(request.Waited)
 	}
-	isAdmitted := isAdmissionDisabled || isItsTurn && c.hasCapacityForNewcomer(priority, cost, request.Rates != nil)
+	isAdmitted := isAdmissionDisabled || isItsTurn && c.hasCapacityForNewcomer(priority, cost, request.Rates != nil, 0)
+	isRevoking := !isAdmitted && isItsTurn && !request.IsRevocable && c.revocable.rate > 0 &&
+		c.hasCapacityForNewcomer(priority, cost, request.Rates != nil, c.getRevocableRate())
+	// Without Rates it subscribes to the status alone, which may show that the stream is not on air.
+	isAdmitted = (isAdmitted || isRevoking) && (request.Rates == nil || !request.Unavailable.Has(rendition))
 	switch {
 	case c.accepting && isAdmitted && request.Rates == nil:
 		return Decision{Action: Subscribe}
 	case c.accepting && isAdmitted:
 		if request.Waited > 0 {
 			c.queue.served += requestedRate
+		}
+		if isRevoking {
+			c.revocable.takenRate += cost.Rate
 		}
 		decision := c.reserveViewer(now, request, rendition)
 		c.ledger.RecordNewcomer()
@@ -156,8 +199,8 @@ func (c *Controller) admitNewViewer(now time.Time, request *ViewerRequest) Decis
 
 // hasCapacityForNewcomer asks the same capacity of every rendition, or cheap ones would always overtake expensive ones.
 // The last newcomer may therefore extend beyond the limit of priority.
-func (c *Controller) hasCapacityForNewcomer(priority ledger.Priority, cost ledger.Cost, isCostKnown bool) bool {
-	free, requiredRate := c.getFree(priority), max(c.ledger.GetTypicalRate(), cost.Rate/2)
+func (c *Controller) hasCapacityForNewcomer(priority ledger.Priority, cost ledger.Cost, isCostKnown bool, revocableRate float64) bool {
+	free, requiredRate := c.getFree(priority)+revocableRate, max(c.ledger.GetTypicalRate(), cost.Rate/2)
 	if priority == ledger.PriorityNewcomer && c.popularity.hasDominantStream() {
 		// The typical rate is then the dominant stream's, and can exceed all that is kept for the others.
 		keptRate := c.getSmallStreamRate()
@@ -177,7 +220,8 @@ func (c *Controller) hasCapacityForNewcomer(priority ledger.Priority, cost ledge
 func (c *Controller) admitResumingViewer(now time.Time, request *ViewerRequest) Decision {
 	// The reserve is for what the viewer already has. More is an upgrade, which one without AcceptLower gets at once if it fits.
 	rendition := min(request.Current, request.Requested)
-	if rendition < request.Requested && !request.AcceptLower && c.fits(ledger.PriorityUpgrade, c.getCost(request, request.Requested)) {
+	isRequestedAvailable := !request.Unavailable.Has(request.Requested)
+	if rendition < request.Requested && !request.AcceptLower && isRequestedAvailable && c.fits(ledger.PriorityUpgrade, c.getCost(request, request.Requested)) {
 		rendition = request.Requested
 	}
 	cost := c.getCost(request, rendition)
@@ -188,6 +232,7 @@ func (c *Controller) admitResumingViewer(now time.Time, request *ViewerRequest) 
 	priority := c.getResumePriority(request.Client, ledger.KindViewer)
 	var fits bool
 	switch {
+	case request.Handoff == wire.HandoffRebalance && !isRequestedAvailable:
 	case request.ReplacesSession:
 		fits = c.ledger.GetFree(ledger.PriorityLastResort) >= 0
 	case request.Entry != nil:

@@ -37,9 +37,9 @@ func (c *Core) Tick(now time.Time, observed *Observations) ledger.Estimates {
 		c.deliveryDelay.Store(int64(c.worstDelay))
 		c.worstDelay = 0
 	}
-	c.observeUpstream(now)
 	c.Parent.ShedIncreases(c.getIncreaseExcess)
 	estimates := c.updateEstimates(now, observed)
+	c.observeUpstream(now)
 	c.reportOverload(now, &estimates, observed)
 
 	c.Admission.SetSilentPeers(c.Upstream.ListUnhealthySources())

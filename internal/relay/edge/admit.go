@@ -57,6 +57,8 @@ type Join struct {
 	Price func(renditions []segment.Rendition) (ledger.Cost, []float64)
 	// StaysAtCDN says that the player cannot be brought back from a CDN.
 	StaysAtCDN bool
+	// IsRevocable is admission.ViewerRequest.IsRevocable.
+	IsRevocable bool
 
 	overflowRefusal *wire.Refusal // set once the viewer is to go to a CDN
 
@@ -117,12 +119,13 @@ func (c *Core) decide(join *Join, status *wire.Status) Outcome {
 	case query.IsRepeated:
 		return refuseAsUnavailable("no upstream answered for stream %q", request.Stream)
 	case c.Upstream.IsIsolated():
-		return refuseAsUnavailable("this relay reaches no upstream")
+		return refuseAsIsolated()
 	}
 	if join.tokenErr != nil && c.Admission.IsTicketRedeemed(query.TicketID) {
 		return refuseAccess(join.tokenErr)
 	}
 	query.CanOverflow = c.canOverflow(request) && c.hasCDNCopy(request, status, now)
+	query.Unavailable = GetUnavailableRenditions(c.Upstream, c.Table, request.Stream)
 	decision := c.Admission.AdmitViewer(now, query)
 	if decision.Action == admission.Subscribe {
 		query.IsRepeated = true
@@ -163,7 +166,7 @@ func (c *Core) authenticate(join *Join, now time.Time) error {
 	request, query := join.Request, &join.query
 	*query = admission.ViewerRequest{
 		Client:      admission.Client{Stream: request.Stream, Pinned: request.Pinned, Hops: request.Hops},
-		AcceptLower: request.AcceptLower, Current: request.Current,
+		AcceptLower: request.AcceptLower, Current: request.Current, IsRevocable: join.IsRevocable,
 	}
 	query.CanOverflow = c.canOverflow(request)
 	if join.Price != nil {

@@ -20,6 +20,10 @@ import (
 type Upstream interface {
 	// IsIsolated reports whether no stream can be had.
 	IsIsolated() bool
+	// IsIsolatedAlone reports whether that is so, and may not be at other relays.
+	IsIsolatedAlone() bool
+	// IsParentFull reports whether the source of stream has no capacity for a further rendition.
+	IsParentFull(stream string) bool
 	// IsLost reports whether stream, although cached, has no source.
 	IsLost(stream string) bool
 	// AcceptsResume reports whether an admitted viewer may come here. With isMove it can also stay at its own relay.

@@ -53,16 +53,19 @@ func (v *testViewer) SendRecord(record wire.Message) {
 // testCore is an edge with one peer.
 type testCore struct {
 	*edge.Core
-	now                time.Time
-	registry           *prometheus.Registry
-	isIsolated, isLost bool
-	evidence           ledger.Evidence
-	sessionID          uint64
+	now                     time.Time
+	registry                *prometheus.Registry
+	isIsolated, isLost      bool
+	isParentFull, mustQueue bool
+	evidence                ledger.Evidence
+	sessionID               uint64
 }
 
 func (c *testCore) IsIsolated() bool            { return c.isIsolated }
+func (c *testCore) IsIsolatedAlone() bool       { return c.isIsolated }
+func (c *testCore) IsParentFull(string) bool    { return c.isParentFull }
 func (c *testCore) AcceptsResume(bool) bool     { return true }
-func (c *testCore) MustQueue(string, bool) bool { return false }
+func (c *testCore) MustQueue(string, bool) bool { return c.mustQueue }
 func (c *testCore) IsLost(string) bool          { return c.isLost }
 
 func newTestCore(t *testing.T) *testCore {

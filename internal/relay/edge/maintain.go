@@ -29,7 +29,7 @@ func (c *Core) UpgradeViewers() {
 	c.runOnPartitions(func(p *partition) {
 		now := c.now()
 		for _, s := range p.sessions {
-			if s.rendition >= s.requested || s.isLeaving(now) {
+			if s.rendition >= s.requested || s.isLeaving(now) || GetUnavailableRenditions(c.Upstream, c.Table, s.stream).Has(s.requested) {
 				continue
 			}
 			if c.Admission.TryChange(now, s.entry, s.entry.Upgrade(), ledger.PriorityUpgrade) {

@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
+	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -24,9 +26,23 @@ func (c *Core) screenByUpstream(join *Join, now time.Time) Outcome {
 	if !c.Upstream.MustQueue(query.Stream, !query.Resume) {
 		return Outcome{}
 	}
+	// A queued client retries only here. One that can be sent to a CDN needs no upstream.
+	if c.Upstream.IsIsolatedAlone() && !(query.CanOverflow && c.Table.PeekStatus(query.Stream).State.IsOnAir()) {
+		return refuseAsIsolated()
+	}
 	retryAfter := shortageRetryAfter + time.Duration(c.drawID()%uint64(shortageRetryAfter))
 	decision := admission.Decision{RetryAfter: retryAfter, EstimatedWait: c.Admission.EstimateWait(now, query.Client, retryAfter)}
 	return Outcome{Refusal: c.newQueueRefusal(join, decision, now)}
+}
+
+func refuseAsIsolated() Outcome { return refuseAsUnavailable("this relay reaches no upstream") }
+
+// GetUnavailableRenditions returns the renditions of stream that only an admitted viewer may add.
+func GetUnavailableRenditions(upstream Upstream, table *live.Table, stream string) segment.RenditionSet {
+	if !upstream.IsParentFull(stream) {
+		return 0
+	}
+	return ^table.PeekRenditions(stream)
 }
 
 // DisplaceStreams closes the viewers of streams that an upstream shortage has ended here. They resume at a relay that

@@ -45,14 +45,17 @@ type Adapter struct {
 	Admit func(stream, token string) (release func(), err error)
 	// StopWindow is Options.StopWindow. 0 means DefaultStopWindow.
 	StopWindow time.Duration
-	Logger     *slog.Logger
-	Metrics    *Metrics
-	Ladders    *Ladders
+	// IsDirectoryReachable is Options.IsDirectoryReachable.
+	IsDirectoryReachable func() bool
+	Logger               *slog.Logger
+	Metrics              *Metrics
+	Ladders              *Ladders
 
 	open           openFunc // nil means openPublisher
 	isShuttingDown atomic.Bool
 	inputCount     atomic.Int64 // that are admitted and not released
 	remainders     remainderTable
+	spool          *spool // nil without StartSpool
 
 	mutex            sync.Mutex
 	connectionCounts map[string]int // of open connections, by stream
@@ -205,6 +208,7 @@ func (a *Adapter) publishSource(ctx context.Context, protocol, stream, token str
 	// The answer to a POST says that its body is stored.
 	options.StopWindow, options.ConfirmsStorage = cmp.Or(a.StopWindow, DefaultStopWindow), protocol == "http"
 	options.senderDone, options.stops, options.isShuttingDown, options.remainders = senderDone, stops, &a.isShuttingDown, &a.remainders
+	options.spool, options.IsDirectoryReachable = a.spool, a.IsDirectoryReachable
 	options.Publisher.Stream, options.Publisher.Token = stream, token
 	options.Publisher.AcceptLower = query.Get("lower") == "1"
 	if options.Bitrates, err = ParseBitrates(query.Get("bitrate")); err == nil {

@@ -40,6 +40,16 @@ func (b *broadcaster) getBacklogDuration() time.Duration {
 	return getEndTime(&b.backlog[len(b.backlog)-1]) - b.backlog[0].StartTime
 }
 
+// countStoredOnlySegments returns how many segments of the backlog start over maxLiveBacklog before its end.
+func (b *broadcaster) countStoredOnlySegments() (count uint64) {
+	for index := range b.backlog {
+		if chunk := &b.backlog[index]; chunk.Offset == 0 && b.getBacklogDuration()-(chunk.StartTime-b.backlog[0].StartTime) > maxLiveBacklog {
+			count++
+		}
+	}
+	return count
+}
+
 // isBacklogFull reports whether more media waits for an epoch than is kept. A broadcast whose storage is not
 // confirmed starts at its admission, so that a queue of encoders costs neither memory nor resends.
 func (b *broadcaster) isBacklogFull() bool {

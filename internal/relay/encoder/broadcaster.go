@@ -7,11 +7,13 @@ import (
 	"log/slog"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/vokalo-live/vokalo/client"
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/media"
+	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -25,6 +27,7 @@ const (
 // epochPublisher is the part of client.Publisher that a broadcaster uses.
 type epochPublisher interface {
 	Epoch() uint32
+	GetGrant() string
 	GetFirstNumber() uint64
 	GetFirstDiscontinuity() uint64
 	Write(client.Chunk) error
@@ -37,13 +40,26 @@ type epochPublisher interface {
 	Close(context.Context) error
 	Err() error
 	inheritCues(previous epochPublisher)
+	extendEpoch() (epochPublisher, error)
 }
 
 // clientPublisher implements epochPublisher.
-type clientPublisher struct{ *client.Publisher }
+type clientPublisher struct {
+	*client.Publisher
+	spool *spool // may be nil
+}
 
 func (p clientPublisher) inheritCues(previous epochPublisher) {
 	p.InheritCues(previous.(clientPublisher).Publisher)
+}
+
+func (p clientPublisher) extendEpoch() (epochPublisher, error) {
+	extension, err := p.ExtendEpoch()
+	if err != nil {
+		return nil, err
+	}
+	p.spool.addSource(extension)
+	return clientPublisher{extension, p.spool}, nil
 }
 
 type openFunc func(context.Context, client.PublisherOptions) (epochPublisher, error)
@@ -53,12 +69,16 @@ type epoch struct {
 	layout *media.Layout
 	declaration
 	outgrown bool
-	usage    usageWindow
-	progress *epochProgress
-	options  client.PublisherOptions // that startEpoch opens it with
+	// keepsDeclaration: the next epoch declares the same, since only repeated pictures have made this one outgrown.
+	keepsDeclaration bool
+	usage            usageWindow
+	progress         *epochProgress
+	options          client.PublisherOptions // that startEpoch opens it with
 
 	publisher epochPublisher // nil unless the epoch is open
-	limiter   wire.BitrateLimiter
+	// limiter is the gateway's. inputLimiter is the same without repeated pictures, since the declaration was made.
+	limiter, inputLimiter wire.BitrateLimiter
+	hasChunk              bool
 }
 
 type openResult struct {
@@ -79,7 +99,8 @@ type broadcaster struct {
 
 	remainder *pendingRemainder // nil unless the input has ended during a reopening
 
-	storage storageLedger
+	storage    storageLedger
+	burstSizes [segment.MaxRenditions]atomic.Int64 // see getBurstSize
 
 	clock         captureClock
 	pauses        pauseTotal
@@ -87,6 +108,7 @@ type broadcaster struct {
 	isStoredOnly  bool // the segment that is being sent is of no use to viewers
 	current       epoch
 	lastPublisher epochPublisher  // of the latest epoch that was open
+	suspended     epoch           // the latest that startEpoch has replaced while it was open
 	opening       chan openResult // non-nil while current is being opened
 	backlog       []media.Chunk   // starts with the first chunk of the oldest segment that is not sent whole
 	sentCount     int             // chunks of backlog that the current epoch has taken
@@ -96,7 +118,7 @@ type broadcaster struct {
 	// numberOffset is added to the packager's media.Numbers.Sequence, modulo 2^64. It continues the previous input's
 	// numbers, and counts the segments that restartSegment has added.
 	numberOffset uint64
-	firstNumber  uint64 // that the next segment must have, or 0
+	firstNumber  uint64 // that the next segment which is shown must have, or 0
 }
 
 func getEndTime(chunk *media.Chunk) time.Duration { return chunk.StartTime + chunk.Duration }
@@ -157,8 +179,7 @@ func (b *broadcaster) sendBacklog(wait time.Duration) error {
 			if b.lowerDeclaration() {
 				continue
 			}
-			if b.current.limiter.Charge(&chunk.Chunk) != nil {
-				b.current.outgrown = true
+			if !b.current.chargeChunk(chunk) {
 				if err := b.closeSegment(); err != nil {
 					return err
 				}
@@ -228,7 +249,9 @@ func (b *broadcaster) startSegment(first *media.Chunk) error {
 // startEpoch begins to replace the current epoch with one that fits firstSegment.
 func (b *broadcaster) startEpoch(firstSegment []media.Chunk) (err error) {
 	previous, next, reason := b.current, epoch{layout: firstSegment[0].Layout}, "new codec parameters"
-	if previous.layout == next.layout {
+	if previous.layout == next.layout && previous.keepsDeclaration {
+		reason, next.declaration = "the pictures that follow a still picture need another burst", previous.declaration
+	} else if previous.layout == next.layout {
 		reason = "the stream outgrew its declared bitrate"
 		next.declaration, err = previous.raise(firstSegment)
 	} else {
@@ -241,6 +264,7 @@ func (b *broadcaster) startEpoch(firstSegment []media.Chunk) (err error) {
 		return err
 	}
 	if previous.publisher != nil {
+		b.suspended = previous
 		b.logger.Info("reopening the broadcast", "reason", reason)
 		if previous.layout != next.layout {
 			b.discontinuityNumber++
@@ -248,6 +272,9 @@ func (b *broadcaster) startEpoch(firstSegment []media.Chunk) (err error) {
 	}
 	next.options = b.prepareEpoch(&next, nil)
 	b.current = next
+	if b.resetLimiters(); previous.layout == next.layout && previous.keepsDeclaration {
+		b.current.inputLimiter = previous.inputLimiter
+	}
 	b.openEpoch(previous)
 	return nil
 }
@@ -327,7 +354,6 @@ func (b *broadcaster) activateEpoch(publisher epochPublisher) {
 		b.discontinuityNumber = cmp.Or(publisher.GetFirstDiscontinuity(), uint64(publisher.Epoch()))
 		b.firstNumber = publisher.GetFirstNumber()
 	}
-	b.current.limiter = b.current.newLimiter()
 	if b.options.Recorded {
 		b.clock = captureClock{origin: now.Add(-end), earlySince: now}
 		b.clock.startPacing(end, now)

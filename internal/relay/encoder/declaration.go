@@ -53,7 +53,7 @@ func measureBitrates(chunks []media.Chunk) []float64 {
 	seconds := max(last.Offset+last.Duration, time.Second).Seconds()
 	bitrates := make([]float64, len(last.Parts))
 	for _, chunk := range chunks {
-		for index, part := range chunk.Parts {
+		for index, part := range chunk.OmitRepeatedSizes().Parts {
 			bitrates[index] += 8 * float64(len(part)) / seconds
 		}
 	}
@@ -97,6 +97,15 @@ func addStatedMargin(bitrate uint64) uint64 {
 }
 
 func (d declaration) newLimiter() wire.BitrateLimiter { return wire.NewBitrateLimiter(d.renditions) }
+
+// newLimitLimiter returns the limiter of the highest declaration that d can be raised to.
+func (d declaration) newLimitLimiter() wire.BitrateLimiter {
+	renditions := slices.Clone(d.renditions)
+	for index := range renditions {
+		renditions[index].Bitrate = d.limit
+	}
+	return wire.NewBitrateLimiter(renditions)
+}
 
 // replaceDerived returns d with the transcoded renditions of layout, or with none if layout is nil.
 func (d declaration) replaceDerived(layout *media.Layout) declaration {

@@ -41,7 +41,10 @@ type Options struct {
 	senderDone      <-chan struct{} // with ConfirmsStorage, closed when the sender stops waiting for the result; may be nil
 	stops           *stopGroup      // nil if nothing waits for the end of StopWindow
 	remainders      *remainderTable // nil if the process has no other input
+	spool           *spool          // may be nil
 	isShuttingDown  *atomic.Bool    // makes the input fail; may be nil
+	// IsDirectoryReachable may be nil if that is unknown. It must be safe for concurrent use.
+	IsDirectoryReachable func() bool
 	// LimitsWait is for an encoder that takes an open connection for being on air. Publish then fails instead of
 	// waiting for disk space, or for longer than maxAdmissionWait.
 	LimitsWait bool
@@ -55,20 +58,22 @@ type Options struct {
 // broadcast, or ctx ends. The caller must make a blocked source fail when ctx
 // ends. It returns nil if source returned io.EOF and every segment was stored.
 func Publish(ctx context.Context, source media.Source, options Options) error {
-	return publishThrough(ctx, source, options, openPublisher)
+	return publishThrough(ctx, source, options, nil)
 }
 
-func openPublisher(ctx context.Context, options client.PublisherOptions) (epochPublisher, error) {
+// openPublisher is an openFunc. s may be nil.
+func (s *spool) openPublisher(ctx context.Context, options client.PublisherOptions) (epochPublisher, error) {
 	publisher, err := client.OpenPublisher(ctx, options)
 	if err != nil {
 		return nil, err
 	}
-	return clientPublisher{publisher}, nil
+	s.addSource(publisher)
+	return clientPublisher{publisher, s}, nil
 }
 
 func publishThrough(ctx context.Context, source media.Source, options Options, open openFunc) error {
 	if open == nil {
-		open = openPublisher
+		open = options.spool.openPublisher
 	}
 	options.Publisher.Format = client.FormatFMP4
 	if options.remainders == nil {
@@ -123,7 +128,7 @@ func (b *broadcaster) finishInput(ctx context.Context, err error) error {
 
 // readSource returns the error that ended the input or the broadcast.
 func (b *broadcaster) readSource(ctx context.Context, source *watchedSource) error {
-	packager := media.Packager{SequenceNumber: media.ComputeFirstSequenceNumber(time.Now())}
+	packager := media.Packager{SequenceNumber: media.ComputeFirstSequenceNumber(time.Now()), GetBurstSize: b.getBurstSize, GetBurstCount: b.getBurstCount}
 	sender := b.startSender(ctx, &packager)
 	err := b.callGuarded(func() error { return packageSource(ctx, source, &packager, sender) })
 	if err = cmp.Or(sender.close(), err); err == io.EOF {

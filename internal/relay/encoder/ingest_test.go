@@ -40,6 +40,7 @@ type fakeEpoch struct {
 	continuedEpoch  uint32
 	firstWrittenAt  time.Time
 	err             error
+	isExtended      bool // each further segment has its own burst allowance
 }
 
 // settleFunc reports a complete segment as acknowledged or lost. nil acknowledges it at once.
@@ -47,11 +48,17 @@ type settleFunc func(index int, report func(client.PublisherEvent))
 
 func (e *fakeEpoch) GetFirstNumber() uint64        { return e.firstNumber }
 func (e *fakeEpoch) GetFirstDiscontinuity() uint64 { return 2 * e.firstNumber }
+func (e *fakeEpoch) GetGrant() string              { return "grant" }
 func (e *fakeEpoch) Err() error                    { return e.err }
 func (e *fakeEpoch) Epoch() uint32                 { return 1 }
 func (e *fakeEpoch) Suspend(context.Context) error { return e.suspendErr }
 
 func (e *fakeEpoch) inheritCues(previous epochPublisher) { e.cueSource = previous }
+
+func (e *fakeEpoch) extendEpoch() (epochPublisher, error) {
+	e.isExtended = true
+	return e, nil
+}
 
 func (e *fakeEpoch) CancelLadder()       {}
 func (e *fakeEpoch) SwitchLadder() error { return client.ErrNoLadder }
@@ -78,8 +85,11 @@ func (e *fakeEpoch) Write(c client.Chunk) error {
 	chunk := e.next
 	chunk.Duration, chunk.BeforeKeyframe, chunk.Last, chunk.Parts = c.Duration, c.BeforeKeyframe, c.Last, c.Parts
 	e.next.Anchor, e.next.Offset = chunk.GetNextPosition()
+	if e.isExtended && chunk.Offset == 0 {
+		e.limiter = wire.NewBitrateLimiter(e.renditions)
+	}
 	var clockErr error
-	if c.Delay < wire.IngestLiveWindow {
+	if c.Delay < wire.IngestLiveWindow && !e.isExtended {
 		_, clockErr = e.clock.Charge(&chunk, time.Now())
 	} else if chunk.Offset == 0 {
 		e.storedOnlyCount++
@@ -114,6 +124,7 @@ type testRun struct {
 	suspendErr      error
 	firstNumber     uint64 // that every epoch is told
 	settleSegment   settleFunc
+	samples         []media.Sample // replace the clip, unless they are nil
 	// modify may change each sample, and returns when it arrives, counted from the start.
 	modify func(*media.Sample) (arrival time.Duration, err error)
 
@@ -129,6 +140,9 @@ const runDuration = 20 * time.Second
 
 func (r *testRun) ReadSample() (media.Sample, error) {
 	sample, _ := r.loop.ReadSample()
+	if r.samples != nil {
+		sample, r.samples = r.samples[0], r.samples[1:]
+	}
 	if sample.DecodeTime >= r.duration {
 		return sample, io.EOF
 	}
@@ -255,6 +269,17 @@ func TestInputContinuesTheNumbersOfThePreviousOne(t *testing.T) {
 	}
 }
 
+func TestFirstNumberGoesToTheFirstSegmentThatIsShown(t *testing.T) {
+	for _, openDelay := range []time.Duration{0, 1500 * time.Millisecond, 7 * time.Second, 10300 * time.Millisecond} {
+		run := testRun{options: Options{ConfirmsStorage: true}, openDelay: openDelay, firstNumber: 77}
+		run.requireContinuity(t, 1)
+		first := run.epochs[0]
+		if payload, _ := media.ParsePayload(first.segments[first.storedOnlyCount].Payload); payload.Numbers.Sequence != run.firstNumber {
+			t.Errorf("after a wait of %v, the first shown segment has number %d, expected %d", openDelay, payload.Numbers.Sequence, run.firstNumber)
+		}
+	}
+}
+
 func TestBitrateOverTheLimitIsRefused(t *testing.T) {
 	run := testRun{modify: padVideo(0, 40_000_000)}
 	if err := run.publish(t); err == nil || !strings.Contains(err.Error(), "lower the encoder's bitrate") {
@@ -364,6 +389,7 @@ type closeRecorder struct {
 
 func (closeRecorder) GetFirstDiscontinuity() uint64   { return 0 }
 func (closeRecorder) GetFirstNumber() uint64          { return 0 }
+func (closeRecorder) GetGrant() string                { return "grant" }
 func (closeRecorder) Epoch() uint32                   { return 1 }
 func (closeRecorder) Write(client.Chunk) error        { return nil }
 func (closeRecorder) RestartTimeline(time.Time) error { return nil }

@@ -297,7 +297,8 @@ func (s *ladderStage) switchLadder(layout *media.Layout) bool {
 	s.change = nil
 	current.progress.renditionCount.Store(int64(len(next.renditions)))
 	s.discontinuityNumber++ // each index has another initialization segment
-	current.layout, current.declaration, current.usage, current.limiter = layout, next, usageWindow{}, next.newLimiter()
+	current.layout, current.declaration, current.usage = layout, next, usageWindow{}
+	s.resetLimiters()
 	s.logger.Info("changed the ladder", "epoch", current.publisher.Epoch(), "renditions", next.renditions)
 	return true
 }

@@ -22,6 +22,7 @@ type epochProgress struct {
 	isLow          atomic.Bool            // only the lowest rendition is sent
 	isDetached     atomic.Bool            // it has lost its gateway, and not resumed yet
 	hasGrant       atomic.Bool            // it has been queued, which follows the grant
+	hasInputEnded  atomic.Bool            // before its first epoch was open, and its sender waits
 	renditionCount atomic.Int64           // that Write takes
 }
 
@@ -29,7 +30,11 @@ type epochProgress struct {
 func (b *broadcaster) prepareEpoch(next *epoch, onRefusal func()) client.PublisherOptions {
 	options, progress := b.options.Publisher, new(epochProgress)
 	options.Renditions, next.progress = next.renditions, progress
+	options.HasInputEnded = progress.hasInputEnded.Load
 	progress.renditionCount.Store(int64(len(next.renditions)))
+	if b.lastPublisher != nil {
+		options.PreviousGrant = b.lastPublisher.GetGrant()
+	}
 	if previous := b.current.progress; previous != nil && previous.relay.Load() != nil {
 		// After a handoff the configured entry may be draining, and would take no new epoch.
 		options.Entries = slices.Concat([]string{*previous.relay.Load()}, options.Entries)

@@ -3,6 +3,7 @@ package encoder
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -42,6 +43,7 @@ func (b *broadcaster) sendRemainder() error {
 			return err
 		}
 		if b.isSenderWaiting() {
+			b.current.progress.hasInputEnded.Store(!b.isReopening())
 			leftAt = time.Now()
 		}
 		elapsed := time.Since(leftAt)
@@ -75,8 +77,12 @@ func (b *broadcaster) finishReopening(ctx context.Context, inputErr error) error
 	b.options.ConfirmsStorage = false
 	stops.Go(func() {
 		err := b.callGuarded(func() error { return b.storeRemainder(stops.ctx) })
-		if err != nil {
-			b.logger.Warn("the backlog of an encoder that has left is not stored", "duration", b.getBacklogDuration(), "error", err)
+		var extensionErr error
+		if err != nil && b.current.publisher == nil {
+			extensionErr = b.callGuarded(func() error { return b.extendSuspendedEpoch(stops.ctx) })
+		}
+		if err != nil && len(b.backlog) > 0 || extensionErr != nil {
+			b.logger.Warn("the backlog of an encoder that has left is not stored", "duration", b.getBacklogDuration(), "error", errors.Join(err, extensionErr))
 			stops.lostCount.Add(b.countBacklogSegments())
 		}
 		b.finishInput(stops.ctx, cmp.Or(err, inputErr)) // only the log reports errors
@@ -114,6 +120,32 @@ func (b *broadcaster) storeRemainder(ctx context.Context) error {
 		}
 	}
 	return b.newRemainderError()
+}
+
+// extendSuspendedEpoch stores a backlog that gets no epoch of its own in the previous one, as far as it has the same layout
+// and is within the token's bitrate. A backfill is never shown, so its bitrates are limited only within each segment.
+func (b *broadcaster) extendSuspendedEpoch(ctx context.Context) (err error) {
+	unopened, extension := b.current, &b.current
+	defer func() { b.current = unopened }()
+	b.current, b.needsAnchor = b.suspended, true
+	if extension.publisher, err = extension.publisher.extendEpoch(); err != nil {
+		return err
+	}
+	tokenLimiter := extension.newLimitLimiter()
+	for err == nil && b.sentCount < len(b.backlog) && b.backlog[b.sentCount].Layout == extension.layout {
+		chunk := &b.backlog[b.sentCount]
+		if b.sentCount == 0 {
+			extension.limiter = extension.newLimiter()
+		}
+		if fits := extension.limiter.Charge(&chunk.Chunk) == nil; fits && tokenLimiter.Charge(chunk.OmitRepeatedSizes()) == nil {
+			err = b.writeChunk(chunk)
+		} else if fits || b.sentCount == 0 {
+			break
+		} else if err = b.closeSegment(); err == nil {
+			err = b.restartSegment(b.getFirstSegment())
+		}
+	}
+	return errors.Join(err, b.closeSegment(), extension.publisher.Suspend(ctx))
 }
 
 // delayContinuation returns publisher after continuationDelay, unless the halls have fenced it by then. A successor ends

@@ -51,6 +51,23 @@ func TestFencedContinuationSendsNothing(t *testing.T) {
 	}
 }
 
+func TestFencedRemainderIsStoredInThePreviousEpoch(t *testing.T) {
+	for _, bitrate := range []int{1_000_000, 2_500_000} { // the segments of the latter must be split
+		run := newReopeningRun(nil)
+		run.modify, run.continuationErr = padVideo(10*time.Second, bitrate), client.ErrSuperseded
+		err, end := run.publish(t), time.Duration(0)
+		for _, stored := range run.epochs[0].segments {
+			if payload, _ := media.ParsePayload(stored.Payload); payload.StartTime != end {
+				t.Fatalf("%d bit/s: a segment starts at %v, expected %v", bitrate, payload.StartTime, end)
+			}
+			end += stored.Duration
+		}
+		if err != nil || (end-runDuration).Abs() > 50*time.Millisecond || len(run.epochs[1].segments) > 0 || run.epochs[0].ended {
+			t.Errorf("%d bit/s: got error %v with %v in the first epoch, expected none and %v, and no end", bitrate, err, end, runDuration)
+		}
+	}
+}
+
 func TestInputThatHasEndedWaitsNoLongerThanTheAckTimeout(t *testing.T) {
 	reopening := newReopeningRun(nil)
 	reopening.reopensAt = time.Hour

@@ -61,7 +61,8 @@ func (b *broadcaster) numberSegment(first *media.Chunk) error {
 		return err
 	}
 	if b.firstNumber != 0 {
-		b.numberOffset, b.firstNumber = b.firstNumber-payload.Numbers.Sequence, 0
+		number := b.firstNumber - min(b.countStoredOnlySegments(), b.firstNumber)
+		b.numberOffset, b.firstNumber = number-payload.Numbers.Sequence, 0
 	}
 	numbers := media.Numbers{Sequence: payload.Numbers.Sequence + b.numberOffset, Discontinuity: b.discontinuityNumber}
 	for _, part := range first.Parts {

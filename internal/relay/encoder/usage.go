@@ -31,7 +31,7 @@ func (w *usageWindow) addSegment(chunks []media.Chunk) {
 // lowerDeclaration releases a reservation that has stayed far above what is sent, and reports whether it did.
 //
 // Unlike a raise, this is optional, so it must cost the broadcast nothing. The current epoch stays attached until the
-// next is admitted, and continues if the directory is down, the gateway has a queue or the token has expired. The next
+// next is admitted, and continues if the directory is down or the gateway has a queue. The next
 // epoch fences the current one, so it starts between two segments, once all earlier ones are acknowledged.
 func (b *broadcaster) lowerDeclaration() bool {
 	current := &b.current
@@ -57,6 +57,7 @@ func (b *broadcaster) lowerDeclaration() bool {
 	cancel()
 	current.publisher.Suspend(ctx) // it is fenced and has nothing to wait for
 	b.current = next
+	b.resetLimiters()
 	b.activateEpoch(publisher)
 	return true
 }

@@ -113,3 +113,21 @@ func TestBacklogIsSentOldestFirstAcrossGroups(t *testing.T) {
 		v.expectRecords("segment 0, segment 1, segment 2")
 	}
 }
+
+func TestSegmentThatFillsAHoleIsSentBeforeItsSuccessor(t *testing.T) {
+	for _, hasParts := range []bool{false, true} {
+		e, viewers := newFullEdge(t, hasParts)
+		e.run(2 * time.Second)
+		e.deliverPart(3, partsPerSegment-1, "")
+		e.run(300 * time.Millisecond)
+		e.deliverPart(2, partsPerSegment-1, "")
+		for passCount := uint32(1); passCount <= 2; passCount++ {
+			e.run(time.Second)
+			for index, v := range viewers {
+				if after := v.position.After.Index(); after <= passCount {
+					t.Fatalf("hasParts is %v: viewer %d is at segment %d after %d passes, expected %d or more", hasParts, index, after, passCount, passCount+1)
+				}
+			}
+		}
+	}
+}

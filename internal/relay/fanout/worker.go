@@ -107,6 +107,17 @@ func (w *Worker) schedule(v *Viewer) {
 	}
 }
 
+// retryViewer follows v.retryTask. A viewer that has waited for a hole takes its turn in the pass that is under way.
+// With a turn from each queue, the first viewers would get their second segment before the last get their first.
+func (w *Worker) retryViewer(v *Viewer, now time.Time) {
+	isPassDue := v.group.isInPass && v.generation != v.group.generation
+	if isPassDue && v.retryDelay == 0 && v.cursor.isStarted {
+		w.SetTimer(&v.retryTask, now.Add(holePollDelay)) // the pass can end before a viewer that has just changed its group
+	} else {
+		w.schedule(v)
+	}
+}
+
 func (w *Worker) serveBehind(now time.Time) {
 	v := w.behind.Pop()
 	v.isBehind = false

@@ -27,7 +27,7 @@ type rawConnection struct {
 }
 
 func (c *testCluster) makeRequest(stream string) wire.IngestRequest {
-	grant, err := (&testDirectory{cluster: c}).OpenBroadcast(c.t.Context(), stream, "")
+	grant, err := (&testDirectory{cluster: c}).ReopenBroadcast(c.t.Context(), stream, "", "")
 	requireNoError(c.t, err)
 	return wire.IngestRequest{Stream: stream, Token: c.signToken(stream), Grant: grant, Broadcast: segment.Broadcast{Format: "raw", Renditions: testRenditions}}
 }
@@ -345,5 +345,26 @@ func TestConnectionsOfOneStreamAreLimited(t *testing.T) {
 	}
 	if _, refusal := c.attach(t, request); refusal != nil {
 		t.Errorf("refusal is %v after the connections were closed, expected none", refusal)
+	}
+}
+
+func TestGrantExtendsAnExpiredTokenWithinItsLimits(t *testing.T) {
+	c := startCluster(t, testLinkRate)
+	expiredToken, err := c.keys[topology.RoleAdmin].SignToken(auth.ScopePublish, "shop", time.Now().Add(-2*time.Hour), time.Hour)
+	requireNoError(t, err)
+	for expectedText, extension := range map[string]auth.TokenExtension{
+		"":                               {ExtendedUntil: time.Now().Add(time.Hour).Unix()},
+		"expired":                        {ExtendedUntil: time.Now().Add(-time.Minute).Unix()},
+		"the publish token permits 1000": {ExtendedUntil: time.Now().Add(time.Hour).Unix(), TokenBitrate: 1000},
+	} {
+		request := c.makeRequest("shop")
+		request.Token = expiredToken
+		request.Grant, err = c.keys[topology.RoleDirectory].SignGrant(auth.Grant{Stream: "shop", Epoch: 1, TokenExtension: extension})
+		requireNoError(t, err)
+		if _, refusal := c.attach(t, request); expectedText != "" {
+			checkRefusal(t, refusal, wire.CodeUnauthorized, expectedText)
+		} else if refusal != nil {
+			t.Errorf("refusal is %v, expected none", refusal)
+		}
 	}
 }

@@ -45,10 +45,17 @@ func (g *Gateway) serveSession(session *forwarding.Session, socket net.Conn, wak
 		defer close(writerDone)
 		runWriter(session, socket, wake, readerDone)
 	}()
-	readRecords(session, bufio.NewReader(socket))
+	isEnded := readRecords(session, bufio.NewReader(socket))
+	if isEnded {
+		session.Close(forwarding.CloseDisconnected)
+		io.Copy(io.Discard, socket) // until the writer closes the socket, or the broadcaster does
+	}
 	close(readerDone)
 	socket.Close()
 	<-writerDone
+	if isEnded {
+		return
+	}
 	reason := forwarding.CloseDisconnected
 	if g.lifetime.Err() != nil {
 		reason = forwarding.CloseShutdown
@@ -59,21 +66,21 @@ func (g *Gateway) serveSession(session *forwarding.Session, socket net.Conn, wak
 // frameReaderPool lets sessions share a few buffers, which then stay in the processor's cache.
 var frameReaderPool = sync.Pool{New: func() any { return wire.NewFrameReader(nil) }}
 
-func readRecords(session *forwarding.Session, source *bufio.Reader) {
+func readRecords(session *forwarding.Session, source *bufio.Reader) (isEnded bool) {
 	for {
 		header, err := source.Peek(wire.FrameHeaderSize)
 		if err != nil {
-			return
+			return false
 		}
 		if !session.CheckHeader(header) {
 			io.Copy(io.Discard, source) // until the broadcaster or the writer closes the socket
-			return
+			return false
 		}
 		frames := frameReaderPool.Get().(*wire.FrameReader)
 		frames.Reset(source)
 		frame, err := frames.ReadFrame()
 		if err != nil || session.HandleFrame(time.Now(), frame) {
-			return
+			return err == nil
 		}
 		frameReaderPool.Put(frames)
 	}
@@ -92,7 +99,10 @@ func runWriter(session *forwarding.Session, socket net.Conn, wake chan struct{},
 			socket.SetWriteDeadline(writeDeadline)
 		}
 		output := session.Poll(now, buffer)
-		_, err := socket.Write(output.Records)
+		var err error
+		if len(output.Records) > 0 { // an empty write to a net.Pipe would wait for its reader
+			_, err = socket.Write(output.Records)
+		}
 		if err == nil && output.HasError {
 			select {
 			case <-readerDone:

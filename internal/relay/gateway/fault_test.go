@@ -225,3 +225,20 @@ func TestOperatorEndsBroadcast(t *testing.T) {
 	}
 	c.openBroadcaster("shop")
 }
+
+func TestEndIsRepeatedIfTheGatewayReachesNoHall(t *testing.T) {
+	c := startCluster(t, testLinkRate)
+	b := c.openBroadcaster("shop")
+	b.checkComplete()
+	for _, hallLink := range c.gateways[0].hallLinks {
+		hallLink.blocksUpload.Store(true)
+	}
+	requireNoError(t, b.Close(t.Context()))
+	reader := c.dialHistory(0)
+	defer reader.Close()
+	waitUntil(t, "the origin records the end", func() bool {
+		listing, err := reader.ListBroadcasts(t.Context(), "shop", 0)
+		requireNoError(t, err)
+		return listing.Broadcasts[0].Ended
+	})
+}

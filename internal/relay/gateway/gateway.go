@@ -28,7 +28,7 @@ const Pattern = wire.IngestPattern
 type Directory interface {
 	GetView() *topology.View
 	WatchChanges() <-chan struct{}
-	OpenBroadcast(ctx context.Context, stream, token string) (grant string, err error)
+	ReopenBroadcast(ctx context.Context, stream, token, previousGrant string) (grant string, err error)
 	AuthorizePublisher(ctx context.Context, stream, token string) *wire.Refusal
 	RenewGrant(ctx context.Context, grant string) (string, error)
 }
@@ -104,8 +104,8 @@ func (g *Gateway) addWorker() (done func()) {
 // asynchronousDirectory implements forwarding.Directory.
 type asynchronousDirectory struct{ Directory }
 
-func (d asynchronousDirectory) OpenBroadcast(stream, token string, timeout time.Duration, done func(string, error)) {
-	go callWithTimeout(timeout, func(ctx context.Context) { done(d.Directory.OpenBroadcast(ctx, stream, token)) })
+func (d asynchronousDirectory) OpenBroadcast(stream, token, previousGrant string, timeout time.Duration, done func(string, error)) {
+	go callWithTimeout(timeout, func(ctx context.Context) { done(d.Directory.ReopenBroadcast(ctx, stream, token, previousGrant)) })
 }
 
 func (d asynchronousDirectory) RenewGrant(grant string, timeout time.Duration, done func(string, error)) {

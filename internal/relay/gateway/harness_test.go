@@ -116,7 +116,7 @@ func (d *testDirectory) AuthorizePublisher(_ context.Context, stream, token stri
 	return nil
 }
 
-func (d *testDirectory) OpenBroadcast(_ context.Context, stream, _ string) (string, error) {
+func (d *testDirectory) ReopenBroadcast(_ context.Context, stream, _, _ string) (string, error) {
 	c := d.cluster
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

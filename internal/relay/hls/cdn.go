@@ -72,6 +72,8 @@ func (s *Server) acquireCDNSession(r *request, now instant) (current *session, e
 			cdn:   &cdnPulls{measuredAt: now},
 			entry: s.Admission.Open(s.Now(), r.stream, ledger.Cost{Kind: ledger.KindCDN}),
 		}
+		s.adoptSealHold(current)
+		s.updateFillerRule(current.feed)
 		current.feed.sessionCount++
 		current.activeAt.Store(int64(now))
 		s.placeSession(current, placement{})
@@ -102,7 +104,8 @@ func (s *Server) removeCDNSessions() {
 
 func (s *Server) maintainCDNSession(current *session, now instant) {
 	f, pulls := current.feed, current.cdn
-	if now-instant(current.activeAt.Load()) > sessionTimeout || f.isLost {
+	if isIdle := now-instant(current.activeAt.Load()) > sessionTimeout; isIdle || f.isLost {
+		s.setSealPrevented(current, !isIdle && current.isOnlySource(now))
 		s.removeSession(current)
 		return
 	}
@@ -111,8 +114,17 @@ func (s *Server) maintainCDNSession(current *session, now instant) {
 		pulls.rate += (float64(pulls.servedSize.Swap(0)) - pulls.rate*elapsed.Seconds()) / window
 		pulls.measuredAt = now
 	}
+	s.updateFillerRule(f)
 	s.reserveForCDN(current)
 	s.maintainCDNDrain(current, now)
+}
+
+// updateFillerRule gives the filler of a CDN's feed the same names as at sources of release 547cd82, while there are any.
+func (s *Server) updateFillerRule(f *feed) {
+	limit := s.Overflow.GetNominalFillerUntil()
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.window.SetNominalFillerUntil(limit)
 }
 
 // describeCopies returns topology.CDNReport.Copies.

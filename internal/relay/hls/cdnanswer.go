@@ -78,7 +78,7 @@ func (s *Server) answerCDN(e *exchange, now instant) *response {
 		return e.waitForCDN(now, "the stream's first segments")
 	}
 	if e.kind == resourceProbe {
-		return probeResponse
+		return s.answerProbe(e.session, now)
 	}
 	e.session.recordListed(items[len(items)-1])
 	if e.kind == resourceListing {

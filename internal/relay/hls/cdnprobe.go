@@ -2,6 +2,8 @@ package hls
 
 import (
 	"context"
+	"crypto/tls"
+	"net"
 	"net/http"
 	"strconv"
 	"time"
@@ -26,16 +28,19 @@ const (
 	probeInconclusive // the relay cannot reach the CDN, or another source is of release 547cd82
 )
 
-// FetchStatus is Options.FetchStatus over HTTP.
-func FetchStatus(address string) int {
+// FetchStatus is Options.FetchStatus over HTTP. getTLSConfig returns a configuration for HTTP/1.1 at a host.
+func FetchStatus(address string, getTLSConfig func(host string) *tls.Config) int {
 	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
 	if err != nil {
 		return 0
 	}
-	request.Close = true
-	response, err := http.DefaultTransport.RoundTrip(request)
+	transport := &http.Transport{
+		Proxy: http.ProxyFromEnvironment, DialContext: (&net.Dialer{Timeout: probeTimeout}).DialContext, DisableKeepAlives: true,
+		TLSClientConfig: getTLSConfig(request.URL.Hostname()), TLSHandshakeTimeout: probeTimeout,
+	}
+	response, err := transport.RoundTrip(request)
 	if err != nil {
 		return 0
 	}
@@ -43,7 +48,7 @@ func FetchStatus(address string) int {
 	return response.StatusCode
 }
 
-// startProbe asks the CDN whether another source serves the highest rendition that it pulls here.
+// startProbe asks the CDN whether another source serves every rendition that it pulls here.
 // It needs Server.mutex and session.mutex.
 func (s *Server) startProbe(current *session) {
 	d, version := &current.cdn.drain, current.feed.current.Load()
@@ -52,21 +57,39 @@ func (s *Server) startProbe(current *session) {
 		d.probe = probeInconclusive
 		return
 	}
-	rendition := max(len(version.ladder)-1, 0)
-	for rendition > 0 && current.feed.stores[rendition].Load() == nil {
-		rendition--
+	var addresses []string
+	for rendition := range max(len(version.ladder), 1) {
+		if current.feed.stores[rendition].Load() != nil || rendition == current.feed.findPulledRendition(len(version.ladder)) {
+			addresses = append(addresses, directoryURL+strconv.Itoa(rendition)+"/"+probeName)
+		}
 	}
 	d.probe = probeRunning
 	go func() {
-		status := s.FetchStatus(directoryURL + strconv.Itoa(rendition) + "/" + probeName)
+		status := s.fetchWorstStatus(addresses)
 		current.mutex.Lock()
 		defer current.mutex.Unlock()
 		switch d.probe = probeDue; {
-		case !s.isDraining.Load(), status >= http.StatusInternalServerError:
+		case !s.isDraining.Load():
+		case status >= http.StatusInternalServerError:
+			d.hasOtherSource = false
 		case status == http.StatusOK:
 			d.hasOtherSource = true
 		default:
 			d.probe = probeInconclusive
 		}
 	}()
+}
+
+// fetchWorstStatus returns 200 only if all addresses do. It continues after a server error, so that a source
+// starts every rendition at the first attempt.
+func (s *Server) fetchWorstStatus(addresses []string) int {
+	worst := http.StatusOK
+	for _, address := range addresses {
+		if status := s.FetchStatus(address); status >= http.StatusInternalServerError {
+			worst = status
+		} else if status != http.StatusOK {
+			return status
+		}
+	}
+	return worst
 }

@@ -19,10 +19,10 @@ type claim struct {
 	epoch              uint16 // the low bits of the epoch in which the session began, or 0 if that is not known
 	canFailOver        bool   // the player is taken to switch to a redundant variant after an error
 	quirk              playlist.Quirk
-	hasParts           bool // Low-Latency HLS
-	acceptsGzip        bool // when it joined
-	isOverflow         bool // it was sent to the CDN, and returns only as a newcomer would be admitted
-	issuedAt           time.Time
+	hasParts           bool      // Low-Latency HLS
+	acceptsGzip        bool      // when it joined
+	isOverflow         bool      // it was sent to the CDN, and returns only as a newcomer would be admitted
+	issuedAt           time.Time // may be after the join; see Server.scheduleStart
 	clusterTime        time.Time // issuedAt on the ticket clock; see auth.Ticket.ClusterTime
 }
 

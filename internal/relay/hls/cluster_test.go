@@ -79,10 +79,12 @@ type testRelay struct {
 	upstream *testUpstream
 }
 
-type testUpstream struct{ isShort, isLost, isUnsteady, isIsolated atomic.Bool }
+type testUpstream struct{ isShort, isLost, isUnsteady, isIsolated, isParentFull atomic.Bool }
 
 func (u *testUpstream) IsIsolated() bool               { return u.isIsolated.Load() }
 func (u *testUpstream) AcceptsResume(isMove bool) bool { return !isMove || !u.isUnsteady.Load() }
+func (u *testUpstream) IsIsolatedAlone() bool          { return false }
+func (u *testUpstream) IsParentFull(string) bool       { return u.isParentFull.Load() }
 func (u *testUpstream) MustQueue(string, bool) bool    { return u.isShort.Load() }
 func (u *testUpstream) IsLost(string) bool             { return u.isLost.Load() }
 

@@ -75,7 +75,7 @@ func (s *Server) begin(e *exchange, r request, isHead bool, now instant) *respon
 	current.activeAt.Store(int64(now))
 	current.cancelledAt.Store(0)
 	if r.kind == resourcePlaylist && now-instant(current.listedAt.Swap(int64(now))) > reservationTimeout {
-		s.takeOverPlaylists(current, r.holders, now)
+		s.takeOverPlaylists(current, r.sessionName, now)
 	}
 	return s.answer(e, now)
 }
@@ -87,9 +87,13 @@ func (s *Server) answer(e *exchange, now instant) (answer *response) {
 	case e.needsSuccessor():
 		s.discardSession(e.session)
 		return s.begin(e, e.request, e.isHead, now)
-	case e.waitsFor.isExpired || e.session.precedesShow(&e.waitsFor.status):
-		if answer = showEndedResponse; e.kind == resourcePlaylist && !e.isCDN {
+	case e.waitsFor.isExpired || e.session.precedesShow(e.waitsFor):
+		if e.kind != resourcePlaylist || e.isCDN {
+			answer = showEndedResponse
+		} else if e.session.hasListed.Load() {
 			answer = emptyFinalPlaylistResponse
+		} else {
+			answer = e.answerMissedEnd()
 		}
 	case e.isCDN:
 		answer = s.answerCDN(e, now)

@@ -1,6 +1,7 @@
 package hls
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
+	"github.com/vokalo-live/vokalo/internal/media/playlist/conformance"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/wire"
@@ -262,5 +264,35 @@ func TestNewcomerAtAnUnsteadyRelayPullsNoCache(t *testing.T) {
 	c.publish(playlist.StartCount - 1)
 	if uris := c.play(variant, "edge-0", 0); len(uris) != playlist.StartCount {
 		t.Errorf("got %q, expected the newest segment at the join and its successors", uris)
+	}
+}
+
+func TestSessionThatReturnsAfterItsRemovalGetsNoGapForAListedSegment(t *testing.T) {
+	const missedCount = 20
+	for name, test := range map[string]struct {
+		query         string
+		firstExpected uint64
+	}{
+		"plain reload":       {"", firstNumber + 4},
+		"last response lost": {fmt.Sprint("?_HLS_msn=", firstNumber+3), firstNumber + 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, "", "edge-0")
+			r := c.relays["edge-0"]
+			ticket := claim{canFailOver: true, issuedAt: time.Now().Add(-5 * time.Minute)}.signTicket(c.keys, "shop")
+			variant := formatPlaylistURL(r.url, "shop", sessionName{ticket: ticket}, 0)
+			c.play(variant, "edge-0", 0)
+			r.sweep(sessionTimeout + time.Second)
+			r.isolatedSince.Store(int64(r.getInstant() - (missedCount+4)*time.Second))
+			c.index, c.number = c.index+missedCount, c.number+missedCount
+			r.Table.Now = func() time.Time { return time.Now().Add(timing.Retention + time.Second) } // expires the listed segments
+			c.publish(4)
+			if test.query != "" {
+				c.checker = conformance.NewChecker()
+			}
+			if _, text := c.fetch(variant+test.query, http.StatusOK); !strings.Contains(text, fmt.Sprintf("MEDIA-SEQUENCE:%d\n", test.firstExpected)) {
+				t.Errorf("expected the first number %d in\n%s", test.firstExpected, text)
+			}
+		})
 	}
 }

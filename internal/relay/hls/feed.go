@@ -33,6 +33,7 @@ type snapshot struct {
 	ladderHistory
 	// successor is the latest on-air status that came too late for the feed, or is of a later show; otherwise nil.
 	successor *wire.Status
+	showEnds  []wire.ShowEnd // see live.ShowEndSink
 	// isExpired: the feed has ended, and has dropped its media.
 	isExpired bool
 	// hasDiverged is playlist.Window.HasDiverged.
@@ -100,6 +101,7 @@ type feed struct {
 	// previousLadder is that of the epoch before, whose last segments may still arrive.
 	previousLadder playlist.Ladder
 	successor      *wire.Status // see snapshot
+	showEnds       []wire.ShowEnd
 	isExpired      bool
 	offAirAt       instant // 0 while on air
 	segmentAt      instant
@@ -137,6 +139,7 @@ func (f *feed) publishSnapshot() {
 	next := &snapshot{status: f.status, ladder: f.ladder, ladderHistory: f.ladderHistory, isEnded: f.window.IsEnded(), inventories: f.takeInventories()}
 	next.items, next.open = f.window.GetItems()
 	next.hasDiverged, next.successor, next.isExpired = f.window.HasDiverged(), f.successor, f.isExpired
+	next.showEnds = f.showEnds
 	f.current.Store(next)
 	f.changes.Fire()
 }
@@ -169,6 +172,14 @@ func (f *feed) HandleStatus(status wire.Status) {
 		}
 		f.earlyEntries = nil
 	}
+	f.publishSnapshot()
+}
+
+// HandleShowEnds implements live.ShowEndSink.
+func (f *feed) HandleShowEnds(ends []wire.ShowEnd) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.showEnds = ends
 	f.publishSnapshot()
 }
 

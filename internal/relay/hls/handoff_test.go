@@ -11,6 +11,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -110,6 +111,25 @@ func TestLoweredSessionIsUpgradedWithinItsPlaylist(t *testing.T) {
 			if c.play(variant, "edge-0", 1); holder.getReport().Deficit > 1 || holder.getReport().ViewerRate < 2*testSegmentSize {
 				t.Errorf("after the upgrade, the report is %+v", holder.getReport())
 			}
+		})
+	}
+}
+
+func TestUpgradeAddsNoRenditionAtAFullParent(t *testing.T) {
+	for _, segmentRelayID := range []string{"edge-0", "cloud-0"} {
+		t.Run(segmentRelayID, func(t *testing.T) {
+			c := startCluster(t, "", "edge-0", "cloud-0")
+			holder, variant := c.relays["edge-0"], c.joinEarlier("edge-0", segmentRelayID)
+			c.play(variant, segmentRelayID, 0)
+			holder.upstream.isParentFull.Store(true)
+			c.allowUpgrades()
+			holder.sweep(0)
+			c.publish(1)
+			c.play(variant, segmentRelayID, 0)
+			holder.upstream.isParentFull.Store(false)
+			holder.sweep(0)
+			c.publish(1)
+			c.play(variant, "edge-0", 1)
 		})
 	}
 }
@@ -231,5 +251,26 @@ func TestCapacityOfASilentPlayerIsWithheldFromNewcomers(t *testing.T) {
 				t.Errorf("%.0f bytes/s are withheld", withheld)
 			}
 		})
+	}
+}
+
+func TestNewcomerAtAnotherRelayIsListedNoExpiredSegmentOfTheEarlierEpoch(t *testing.T) {
+	c := startCluster(t, "", "edge-0", "cloud-0")
+	c.userAgent = "Lavf/59.27.100"
+	holder := c.relays["edge-0"]
+	c.play(c.join("edge-0", "")[1], "edge-0", 1)
+	c.show, c.discontinuity = 1, c.discontinuity+1
+	c.setBroadcast(8*testSegmentSize, 16*testSegmentSize)
+	c.publish(1)
+	request, err := parseTarget(strings.TrimPrefix(c.join("cloud-0", "")[1], holder.url))
+	requireNoError(t, err)
+	var e exchange
+	now := holder.getInstant() + timing.Retention
+	if answer := holder.begin(&e, request, false, now); answer != nil {
+		t.Fatalf("got status %d and\n%s\nexpected the request to wait", answer.Status, answer.Body)
+	}
+	c.publish(2)
+	if answer := holder.answer(&e, now); answer == nil || answer.Status != http.StatusOK {
+		t.Errorf("got %+v after three segments of the new epoch, expected a playlist", answer)
 	}
 }

@@ -57,13 +57,16 @@ func (s *Server) ServeJoin(x *delivery.Exchange) bool {
 	default:
 		s.restorePosition(j)
 		j.decided = edge.Join{Request: &j.WatchRequest, Price: j.claim.price, StaysAtCDN: !j.claim.canFailOver}
+		s.mutex.RLock()
+		j.decided.IsRevocable = s.isRevocable(j.identity)
+		s.mutex.RUnlock()
 		s.Admit(x, &j.decided, func(outcome edge.Outcome) { s.answerJoin(j, outcome) })
 	}
 	return true
 }
 
 func (s *Server) parseJoin(x *delivery.Exchange, stream, rawQuery string) (j *join, err error) {
-	j = &join{exchange: x}
+	j = &join{exchange: x, identity: computeIdentity(x, stream)}
 	if j.WatchRequest, err = wire.ParseWatchRequest(stream, rawQuery); err != nil {
 		return j, err
 	}
@@ -96,7 +99,6 @@ func (s *Server) restorePosition(j *join) {
 		return
 	}
 	now := s.getInstant()
-	j.identity = computeIdentity(j.exchange, j.Stream)
 	if isRetry := s.restartRedirects(j); !isRetry && j.Ticket != "" {
 		return
 	}
@@ -115,7 +117,13 @@ func (s *Server) restorePosition(j *join) {
 // what those have added, which would keep the player at this relay.
 func (s *Server) restartRedirects(j *join) (isRetry bool) {
 	id, _ := strconv.ParseUint(j.query.Get(redirectParameter), 10, 64) // no redirect has ID 0
-	if j.query.Get(entryParameter) != formatNodeHash(&s.Self) || s.retries.takeRedirect(id) {
+	if self := formatNodeHash(&s.Self); j.query.Get(entryParameter) == self {
+		isRetry = !s.retries.takeRedirect(id)
+	} else if j.query.Has(entryParameter) && s.retries.recordTarget(j.identity, j.exchange.Target, s.getInstant()) {
+		isRetry = true // its entry relay was not usable, so this one has refused it
+		j.query.Set(entryParameter, self)
+	}
+	if !isRetry {
 		return false
 	}
 	j.Hops, j.Pinned = 0, false
@@ -164,6 +172,12 @@ func (s *Server) acceptJoin(j *join, acceptance *edge.Acceptance) {
 		j.claim.requested = j.claim.granted
 	}
 	j.claim.requestedHash = playlist.NewLadder(acceptance.Broadcast.Renditions)[j.claim.requested]
+	s.mutex.RLock()
+	isReserved := !s.flood.isAtLimit(j.identity)
+	s.mutex.RUnlock()
+	if isReserved {
+		s.scheduleStart(&j.claim, acceptance.Entry)
+	}
 	ticket, now := j.claim.signTicket(s.Keys, j.Stream), s.getInstant()
 	s.mutex.Lock()
 	if previous := s.sessions[ticket]; previous != nil { // the same ID, drawn twice in a millisecond
@@ -171,7 +185,7 @@ func (s *Server) acceptJoin(j *join, acceptance *edge.Acceptance) {
 	}
 	added := s.addSession(j.Stream, ticket, j.claim, acceptance.Entry, now)
 	added.feed.startStore(j.claim.granted, s.chooseNewcomerCursor(), now)
-	s.adoptAcceptance(added, acceptance, computeIdentity(j.exchange, j.Stream), now)
+	s.adoptAcceptance(added, acceptance, j.identity, now)
 	s.mutex.Unlock()
 	s.sendMultivariant(j, ticket, acceptance.Broadcast.Renditions)
 }

@@ -100,3 +100,14 @@ func TestRetryAtTheURLOfTheLastRedirectIsNotPinned(t *testing.T) {
 	c.publish(1)
 	c.fetch(response.Header.Get("Location"), http.StatusOK)
 }
+
+func TestPlayerWhoseEntryRelayHasLeftIsRedirectedAgain(t *testing.T) {
+	c := startCluster(t, "", "edge-0", "edge-1")
+	c.fill("edge-0", -0.02*testLinkRate)
+	release := c.fill("edge-1", -0.02*testLinkRate)
+	address := c.relays["edge-0"].url + FormatEntryPath("shop") + "?entry=removed&hops=3&redirect=1"
+	c.requireHint(address)
+	release()
+	response, _ := c.fetch(address, http.StatusTemporaryRedirect)
+	c.fetch(response.Header.Get("Location"), http.StatusOK)
+}

@@ -120,7 +120,7 @@ func (e *exchange) keepSession(now instant) {
 func (e *exchange) answerEmptyPlaylist(now instant) *response {
 	switch {
 	case e.waitsFor.isEnded:
-		return emptyFinalPlaylistResponse
+		return e.answerMissedEnd()
 	case e.mayWait(now, mediaTimeout):
 		return nil
 	}
@@ -165,7 +165,7 @@ func (s *Server) answerPlaylist(e *exchange, now instant) *response {
 	p := s.getUsablePlacement(current, now)
 	// After a change of ladder, the stream may advance only in a rendition that is not pulled yet.
 	rendition := current.claim.getAnchor().FindRendition(version.ladder, min(e.variantIndex, p.Ceiling))
-	s.getStore(current.feed, rendition, now)
+	pulled := s.getStore(current.feed, rendition, now)
 	version = current.feed.current.Load() // has the inventory of a store that is new
 	e.waitsFor = version
 	if version.hasDiverged && e.hasOtherPathway() {
@@ -201,12 +201,15 @@ func (s *Server) answerPlaylist(e *exchange, now instant) *response {
 		current.goneAt.Store(int64(now))
 		return goneResponse
 	}
-	if s.isNewcomer(e) && !e.chooseFirstNumber(items[gapCount:], p, now) {
+	if s.isNewcomer(e) && !e.chooseFirstNumber(items[gapCount:], p, pulled, now) {
 		return nil
 	}
 	isFirst := !current.hasListed.Swap(true)
 	if isFirst && c.isOverflow { // its return may have begun with a segment, which took the reservation
 		s.metrics.upgrades.Inc()
+	}
+	if isFirst {
+		current.firstNumber = max(current.firstNumber, min(e.findFirstGapNumber(), items[min(gapCount, len(items)-1)].Listed.Media))
 	}
 	if !c.canFailOver { // it may not know EXT-X-GAP
 		items = items[min(gapCount, len(items)-1):]
@@ -278,9 +281,9 @@ func trimItems(items []*playlist.Item, firstNumber uint64) []*playlist.Item {
 	return items
 }
 
-// chooseFirstNumber makes a newcomer's playlist start at a keyframe, and returns false if it must wait for one.
-// It needs session.mutex.
-func (e *exchange) chooseFirstNumber(items []*playlist.Item, p *placement, now instant) bool {
+// chooseFirstNumber makes a newcomer's playlist start at a keyframe, and returns false if it must wait for one,
+// or for its start. It needs session.mutex.
+func (e *exchange) chooseFirstNumber(items []*playlist.Item, p *placement, pulled *store, now instant) bool {
 	index, isFound := playlist.FindJoinStart(items)
 	if e.findsKeyframe {
 		index, isFound = playlist.FindKeyframeStart(items)
@@ -289,15 +292,26 @@ func (e *exchange) chooseFirstNumber(items []*playlist.Item, p *placement, now i
 	if !e.session.claim.canFailOver {
 		timeout = basicKeyframeTimeout
 	}
-	if !isFound && e.mayWait(now, timeout) {
-		e.keepSession(now)
-		e.session.fetchedAt.Store(int64(now))
-		return false
-	}
 	// Another relay may have just begun to pull the stream, and then has only what upstream had cached.
 	if isFound && !p.isHere() && !e.findsKeyframe {
 		index = max(index, len(items)-playlist.StartCount)
 	}
+	isFetchable := isFound && (p.isHere() || !e.hasUncachedItem(items[index:], now))
+	if !isFetchable && e.mayWait(now, timeout) || isFound && e.mayWaitForStart(items, pulled, now) {
+		e.keepSession(now)
+		e.session.fetchedAt.Store(int64(now))
+		return false
+	}
 	e.session.firstNumber = items[index].Listed.Media
 	return true
+}
+
+// hasUncachedItem reports whether items has one from before an interruption that upstream no longer sends, or soon will not.
+// It sends those at any age only while the interruption lasts.
+func (e *exchange) hasUncachedItem(items []*playlist.Item, now instant) bool {
+	status := &e.waitsFor.status
+	return status.State == wire.StateLive && slices.ContainsFunc(items, func(i *playlist.Item) bool {
+		isBeforeInterruption := i.IsFiller() || i.Name.Sequence.Epoch() < status.Broadcast.Epoch
+		return isBeforeInterruption && !i.IsOpaque && now-i.EndedAt > timing.Retention-timing.HoleTimeout
+	})
 }

@@ -49,6 +49,7 @@ func (s *Server) tick(now instant, isDraining bool) {
 	} else if now-s.isolatedAt > isolationHoldTime {
 		s.isolatedSince.Store(0)
 	}
+	s.releaseRevoked()
 	isDue := now-s.sweptAt >= sweepInterval
 	for _, f := range s.feeds {
 		f.tick(now)
@@ -59,6 +60,7 @@ func (s *Server) tick(now instant, isDraining bool) {
 	if isDue {
 		s.sweepSessions(now)
 		s.reportUpgradeStep(now)
+		s.shareVouchers(now)
 		return
 	}
 	for _, current := range s.listSessions() {
@@ -71,6 +73,7 @@ func (s *Server) tick(now instant, isDraining bool) {
 func (s *Server) sweepSessions(now instant) {
 	s.sweptAt = now
 	s.retries.expire(now)
+	s.expireSealHolds(now)
 	unmovableCount := 0
 	for _, current := range s.listSessions() {
 		if current.isListing(now) && (!current.claim.canFailOver || current.isStaying) {
@@ -153,7 +156,7 @@ func (s *Server) maintainSession(current *session, now instant) {
 	case p.isReserved:
 		s.maintainReservation(current, isListing, now)
 	case p.isHere():
-	case isListing && p.Ceiling < s.getUpgradeCeiling(current.claim):
+	case isListing && s.mayUpgrade(current, p.Ceiling):
 		s.tryImprove(current, now)
 	}
 	if !current.placement.Load().isReserved {
@@ -223,7 +226,7 @@ func (s *Server) maintainReservation(current *session, isListing bool, now insta
 			current.isDisplaced = true
 		}
 	case !isListing || ceiling == current.claim.requested || s.drainingSince != 0:
-	case ceiling < s.getUpgradeCeiling(current.claim):
+	case s.mayUpgrade(current, ceiling):
 		// A failover now gives it the requested variant, so its upgrade does not wait for newcomers.
 		requested := current.claim.requested
 		if s.tryReprice(current, requested, ledger.PriorityBalance, now) || s.tryHandOff(current, wire.HandoffRebalance, requested) {

@@ -1,6 +1,7 @@
 package hls
 
 import (
+	"cmp"
 	"fmt"
 	"strconv"
 	"strings"
@@ -102,6 +103,10 @@ func (s *Server) answerMultivariant(e *exchange, now instant) *response {
 	case len(version.ladder) == 0:
 		return newUnavailableResponse("this relay does not have the stream's status")
 	}
+	name := sessionName{ticket: e.ticket}
+	if raised := s.tryRaise(e, now); raised != nil {
+		c, name = raised.claim, sessionName{ticket: raised.ticket, segmentRelay: formatNodeHash(cmp.Or(raised.placement.Load().node, &s.Self))}
+	}
 	anchor, index := c.getAnchor(), s.getRelayIndex()
 	m := multivariant{firstVariant: anchor.FindLowestVariant(version.ladder)}
 	for variant := m.firstVariant; variant <= c.requested; variant++ {
@@ -112,6 +117,32 @@ func (s *Server) answerMultivariant(e *exchange, now instant) *response {
 		}
 	}
 	holders := index.chooseHolders(&s.Self, c, "")
-	m.setHolders(s.Keys, e.stream, sessionName{ticket: e.ticket, holders: formatHolders(holders)}, holders)
+	name.holders = formatHolders(holders)
+	m.setHolders(s.Keys, e.stream, name, holders)
 	return m.buildResponse()
+}
+
+// tryRaise returns a session for the rendition that e names, if that is above its own session's highest and a newcomer
+// would be admitted for it. Otherwise it returns nil. The ticket keeps the ID and the time of e's, so one play token yields
+// at most one for each rendition of an epoch.
+func (s *Server) tryRaise(e *exchange, now instant) *session {
+	c, ladder, broadcast := e.session.claim, e.waitsFor.ladder, &e.waitsFor.status.Broadcast
+	rendition := broadcast.FindRendition(e.highestRendition)
+	if e.highestRendition == "" {
+		rendition = len(ladder) - 1
+	}
+	if !e.hasRendition || e.isHead || c.isOverflow || rendition <= c.getAnchor().FindRendition(ladder, c.requested) {
+		return nil
+	}
+	c.granted, c.requested, c.requestedHash, c.epoch = rendition, rendition, ladder[rendition], uint16(broadcast.Epoch)
+	ticket := c.signTicket(s.Keys, e.stream)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	raised := s.sessions[ticket]
+	if raised == nil && !s.isClosed.Load() && !e.session.feed.isLost {
+		if raised = s.addSession(e.stream, ticket, c, nil, now); !s.tryReturn(raised, broadcast, now) {
+			return nil
+		}
+	}
+	return raised
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
+	"github.com/vokalo-live/vokalo/internal/relay/edge"
 	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/topology"
@@ -65,8 +66,7 @@ func (s *session) computeCost(broadcast *segment.Broadcast, ceiling int) ledger.
 
 // getOwedCeiling returns the highest variant that some relay may have given the bearer of c.
 func (s *Server) getOwedCeiling(c claim) int {
-	_, upgradedBefore := s.Admission.GetUpgradeTimes()
-	return c.getCeiling(upgradedBefore)
+	return c.getCeiling(s.getUpgradedBefore())
 }
 
 // getUpgradeCeiling returns the highest variant that this relay may give the bearer of c.
@@ -75,12 +75,24 @@ func (s *Server) getUpgradeCeiling(c claim) int {
 	return c.getCeiling(upgradableBefore)
 }
 
+// isRequestedUnavailable reports whether the session's requested variant would add a rendition at a full parent.
+func (s *Server) isRequestedUnavailable(current *session) bool {
+	unavailable, broadcast := edge.GetUnavailableRenditions(s.Upstream, s.Table, current.feed.stream), current.feed.getBroadcast()
+	return unavailable != 0 && broadcast != nil &&
+		unavailable.Has(current.claim.getAnchor().FindRendition(playlist.NewLadder(broadcast.Renditions), current.claim.requested))
+}
+
+// mayUpgrade reports whether a session with the variants up to ceiling may now be given the requested one.
+func (s *Server) mayUpgrade(current *session, ceiling int) bool {
+	return ceiling < s.getUpgradeCeiling(current.claim) && !s.isRequestedUnavailable(current)
+}
+
 // takeOverPlaylists is called, without Server.mutex, when a player begins to take its playlists from this relay. What the
 // relay knew of the session may be from before an upgrade elsewhere.
-func (s *Server) takeOverPlaylists(current *session, holders string, now instant) {
+func (s *Server) takeOverPlaylists(current *session, name sessionName, now instant) {
 	ceiling := s.getOwedCeiling(current.claim)
 	current.mutex.Lock()
-	current.holders = strings.Clone(holders)
+	current.holders, current.voucher = strings.Clone(name.holders), strings.Clone(name.voucher)
 	if ceiling > current.claim.granted {
 		// The player may have the first parts of a segment in a lower rendition. The next playlist sets the number.
 		current.firstPartedNumber = math.MaxUint64
@@ -88,6 +100,7 @@ func (s *Server) takeOverPlaylists(current *session, holders string, now instant
 	current.mutex.Unlock()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.removeUnlisted(current)
 	p := current.placement.Load()
 	switch {
 	case ceiling <= p.Ceiling, current.isRemoved.Load():
@@ -232,12 +245,16 @@ func (s *Server) reserveOnUse(current *session, variantIndex int, client admissi
 	}
 }
 
-// tryReturn admits the session of a viewer at the CDN as a newcomer that is never queued, here or at another relay.
+// tryReturn admits a raised session, or that of a viewer at the CDN, as a newcomer that is never queued, here or at another relay.
 func (s *Server) tryReturn(current *session, broadcast *segment.Broadcast, now instant) (isPlaced bool) {
 	if p := current.placement.Load(); p.isReserved || p.node != nil {
 		return true
 	}
 	if current.isRemoved.Load() || current.feed.isLost {
+		return false
+	}
+	if s.isRequestedUnavailable(current) {
+		s.removeSession(current)
 		return false
 	}
 	requested := current.claim.requested

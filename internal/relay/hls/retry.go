@@ -19,6 +19,8 @@ const (
 	maxRetryCount       = 100_000
 	// redirectTimeout covers the redirects that bring a player back to its entry relay.
 	redirectTimeout = 10 * time.Second
+	// targetTimeout covers the longest hint and retryTimeout.
+	targetTimeout = 30 * time.Second
 )
 
 // retryTable keeps the queue positions of players that cannot carry a ticket. Players with one address and User-Agent
@@ -30,6 +32,8 @@ type retryTable struct {
 	// redirectedAt has, by ID, the redirects from which no player has come back yet.
 	redirectedAt   map[uint64]instant
 	lastRedirectID uint64
+	// requestedAt has, by the hash of identity and target, the latest joins that named another relay as their entry.
+	requestedAt map[uint64]instant
 }
 
 type retry struct {
@@ -98,6 +102,19 @@ func (t *retryTable) takeRedirect(id uint64) bool {
 	return isFound
 }
 
+// recordTarget reports whether the player with identity has requested target before. Each redirect changes the target.
+func (t *retryTable) recordTarget(identity uint64, target string, now instant) (isRepeat bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.requestedAt == nil || len(t.requestedAt) >= maxRetryCount {
+		t.requestedAt = map[uint64]instant{}
+	}
+	key := identity ^ maphash.String(identitySeed, target)
+	_, isRepeat = t.requestedAt[key]
+	t.requestedAt[key] = now
+	return isRepeat
+}
+
 func (t *retryTable) dropFirst(identity uint64, count int) {
 	t.count -= count
 	if count == len(t.byIdentity[identity]) {
@@ -111,6 +128,7 @@ func (t *retryTable) expire(now instant) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	maps.DeleteFunc(t.redirectedAt, func(_ uint64, at instant) bool { return now-at > redirectTimeout })
+	maps.DeleteFunc(t.requestedAt, func(_ uint64, at instant) bool { return now-at > targetTimeout })
 	for identity, retries := range t.byIdentity {
 		count := 0
 		for count < len(retries) && now-retries[count].dueAt > retryTimeout {

@@ -43,7 +43,8 @@ type Options struct {
 	SpareConnectionCount int
 	// CDNSecret must be in the header of every pull of the CDN, unless it is "".
 	CDNSecret string
-	// FetchStatus returns the HTTP status of a URL of the CDN, or 0 after an error. It may block. If it is nil, every probe is inconclusive.
+	// FetchStatus returns the HTTP status of a URL of the CDN or of a relay, or 0 after an error. It may block. If it is nil, every
+	// probe is inconclusive, and no voucher is shared.
 	FetchStatus func(address string) int
 	// Now and Seed are the only sources of time and of randomness, except for the nonces that go to FetchStatus.
 	Now        func() time.Time
@@ -67,12 +68,13 @@ type Server struct {
 	isDraining     atomic.Bool
 	tickedAt       atomic.Int64 // instant
 	// isolatedSince is the instant at which the relay lost every upstream, until isolationHoldTime after one is back; otherwise 0.
-	isolatedSince atomic.Int64
-	relayIndex    atomic.Pointer[relayIndex]
-	copies        atomic.Pointer[topology.CDNCopies] // at the latest sweep
-	retries       retryTable
-	cdnPeers      cdnPeers
-	metrics       metrics
+	isolatedSince       atomic.Int64
+	relayIndex          atomic.Pointer[relayIndex]
+	copies              atomic.Pointer[topology.CDNCopies] // at the latest sweep
+	restoredUpgradeTime atomic.Pointer[time.Time]          // see RestoreUpgradeTime
+	retries             retryTable
+	cdnPeers            cdnPeers
+	metrics             metrics
 
 	mutex         sync.RWMutex
 	sessions      map[string]*session // by session.ticket
@@ -85,8 +87,12 @@ type Server struct {
 	drainingSince instant // 0 while not draining
 
 	flood floodDetector
+	// unlistedWeights sums, by identity, the weights of the unused reservations whose players have requested no playlist.
+	unlistedWeights map[uint64]float64
+	departed        departedTable
 
-	pulledAt   instant // of the latest sweep that found a session of the CDN, or 0
+	sealHolds  []sealHold // oldest first
+	pulledAt   instant    // of the latest sweep that found a session of the CDN, or 0
 	sweptAt    instant
 	isolatedAt instant // of the latest tick without an upstream
 }
@@ -95,7 +101,7 @@ type Server struct {
 func NewServer(options Options) *Server {
 	s := &Server{
 		Options: options, clock: newClock(options.Now), random: rand.New(rand.NewPCG(options.Seed, 0)),
-		sessions: map[string]*session{}, feedsByStream: map[string]*feed{},
+		sessions: map[string]*session{}, feedsByStream: map[string]*feed{}, unlistedWeights: map[uint64]float64{},
 	}
 	factory := promauto.With(options.Registerer)
 	newCounter := func(name, help string) prometheus.Counter {

@@ -42,6 +42,8 @@ type session struct {
 	feed      *feed
 	cdn       *cdnPulls // nil for a viewer
 	startedAt time.Time
+	// departedNumber is departedTable.findListedNumber at startedAt.
+	departedNumber uint64
 
 	placement atomic.Pointer[placement] // replaced under Server.mutex
 	isRemoved atomic.Bool
@@ -68,15 +70,19 @@ type session struct {
 	redirected        playlist.Name // the latest media that was redirected to another relay
 	isTargetUntried   bool          // no other media has been redirected to that relay
 	holders           string        // sessionName.holders
+	voucher           string        // sessionName.voucher
 
 	// Guarded by Server.mutex.
-	entry        *ledger.Entry // of a viewer while placement.isReserved, and otherwise of its playlists alone
-	reservedAt   instant
-	unusedWeight float64 // see unusedShare; 0 unless it holds an unused reservation
-	identity     uint64  // of its join; see computeIdentity
-	pricedEpoch  uint32
-	isDisplaced  bool // a new broadcast's bitrate did not fit here
-	isStaying    bool // its player ignored goneResponse
+	entry         *ledger.Entry // of a viewer while placement.isReserved, and otherwise of its playlists alone
+	reservedAt    instant
+	unusedWeight  float64 // see unusedShare; 0 unless it holds an unused reservation
+	identity      uint64  // of its join; see computeIdentity
+	isUnlisted    bool    // Server.unlistedWeights includes it
+	revocableRate float64 // see Server.isRevocable
+	pricedEpoch   uint32
+	revokedCount  int  // of the revocations that shareVouchers has applied to it
+	isDisplaced   bool // a new broadcast's bitrate did not fit here
+	isStaying     bool // its player ignored goneResponse
 }
 
 func (s *session) wasRedirected(name playlist.Name) bool {
@@ -136,7 +142,7 @@ func (s *Server) addSession(stream, ticket string, c claim, entry *ledger.Entry,
 	}
 	added := &session{
 		server: s, claim: c, ticket: strings.Clone(ticket), feed: s.acquireFeed(stream, now), entry: entry,
-		startedAt: s.Now(),
+		startedAt: s.Now(), departedNumber: s.departed.findListedNumber(ticket),
 	}
 	s.Admission.SetSession(entry, added)
 	added.activeAt.Store(int64(now))
@@ -153,8 +159,9 @@ func (s *Server) addSession(stream, ticket string, c claim, entry *ledger.Entry,
 func (s *Server) removeSession(current *session) {
 	if current.cdn == nil {
 		s.Sessions.Add(s.describeClosing(current))
+		s.recordDeparture(current)
 	} else {
-		s.setSealPrevented(current, false)
+		s.startSealHold(current)
 	}
 	current.isRemoved.Store(true)
 	s.releaseReservation(current)

@@ -58,14 +58,43 @@ func (h *ladderHistory) recordLadders(status *wire.Status, previousEpoch uint32)
 	}
 }
 
-// precedesShow reports whether a session that is new here is known to have begun before the show of status.
-func (s *session) precedesShow(status *wire.Status) bool {
+// precedesShow reports whether a session that is new here is known to have begun before the show of version.
+func (s *session) precedesShow(version *snapshot) bool {
+	status := &version.status
 	c, highest := s.claim, status.Broadcast.Epoch+maxEpochLead
 	hasReplacedShow := status.Previous.Epoch != 0 && status.Previous.Epoch < status.Show // whose viewers continue
 	if hasReplacedShow || s.hasListed.Load() || s.fetchedAt.Load() != 0 {
 		return false
 	}
+	if index := s.findShowEnd(version); index >= 0 && index < len(version.showEnds)-1 { // a status off air names no show
+		return true
+	}
 	return c.epoch != 0 && status.Show != 0 && uint32(uint16(highest)-c.epoch) > highest-status.Show
+}
+
+// findShowEnd returns the index in version.showEnds of the first that is not before the session's start, or -1.
+func (s *session) findShowEnd(version *snapshot) int {
+	return slices.IndexFunc(version.showEnds, func(end wire.ShowEnd) bool {
+		return s.claim.epoch != 0 && int16(uint16(end.LastSequence.Epoch())-s.claim.epoch) >= 0
+	})
+}
+
+// answerMissedEnd returns the final playlist of a show of which this relay has no segment. It lists the last ones as gaps.
+func (e *exchange) answerMissedEnd() *response {
+	c, index := e.session.claim, e.session.findShowEnd(e.waitsFor)
+	if index < 0 || !c.canFailOver { // a basic player may not know EXT-X-GAP
+		return emptyFinalPlaylistResponse
+	}
+	end := e.waitsFor.showEnds[index]
+	m := playlist.Media{
+		Style:   playlist.Style{Variant: e.variantIndex, Anchor: c.getAnchor(), Reload: c.getReload()},
+		Items:   playlist.ListFinalGaps(e.findFirstGapNumber(), playlist.Numbers{Media: end.Number, Discontinuity: end.Discontinuity}, end.LastSequence, end.EndTime),
+		IsEnded: true, Legs: []playlist.Leg{{Destination: playlist.Destination{Ceiling: e.variantIndex}}},
+	}
+	if len(m.Items) == 0 {
+		return emptyFinalPlaylistResponse
+	}
+	return newResponse(PlaylistType, m.Append(nil))
 }
 
 // needsSuccessor reports whether e must be answered from a new feed, since its own cannot list the broadcast that is on

@@ -1,6 +1,7 @@
 package hls
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -122,6 +123,38 @@ func TestFailoverAfterTheEndListsTheLastSegments(t *testing.T) {
 			version := f.current.Load()
 			if count := len(version.items); !version.isEnded || count == 0 || version.items[count-1].Name != (playlist.Name{Sequence: status.LastSequence}) {
 				t.Errorf("the playlist has %d items, and does not end with the last segment", count)
+			}
+		})
+	}
+}
+
+func TestFailoverToARelayWithoutTheShowListsItsEndAsGaps(t *testing.T) {
+	endShow := func(c *testCluster) {
+		c.stream.RecordShowEnd(wire.ShowEnd{
+			Show: c.epoch, LastSequence: segment.NewSequence(c.epoch, c.index-1), Number: c.number - 1, Discontinuity: c.discontinuity, EndTime: time.Now(),
+		})
+		c.setState(wire.StateEnded)
+	}
+	for name, proceed := range map[string]func(*testCluster){
+		"next show on air": (*testCluster).startNextShow,
+		"next show ended":  func(c *testCluster) { c.startNextShow(); endShow(c) },
+		"segments expired": func(*testCluster) {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startEmptyCluster(t, "", "edge-0", "edge-1")
+			r, variant := c.relays["edge-1"], c.join("edge-0", "?rendition=low")[1]
+			c.index, c.number = 4, firstNumber+4 // segments that no cache has
+			endShow(c)
+			proceed(c)
+			request, err := parseTarget(strings.TrimPrefix(variant, r.url))
+			requireNoError(t, err)
+			r.begin(new(exchange), request, false, r.getInstant())
+			r.advanceFeeds(endDelay)
+			_, text := c.fetch(variant, http.StatusOK)
+			count := len(uriPattern.FindAllString(text, -1))
+			hasLastNumber := strings.Contains(text, fmt.Sprintf("#EXT-X-MEDIA-SEQUENCE:%d\n", firstNumber+4-count))
+			if count < 4 || !hasLastNumber || strings.Count(text, "#EXT-X-GAP") != count || !strings.HasSuffix(text, endTag) {
+				t.Errorf("expected only gaps, up to number %d, and the end in\n%s", firstNumber+3, text)
 			}
 		})
 	}

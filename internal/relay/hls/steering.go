@@ -37,7 +37,7 @@ type pathwayClone struct {
 // answerSteering needs no session: the request names the player's pathways, and the view says which of those relays stay.
 func (s *Server) answerSteering(r *request, now instant) *response {
 	s.mutex.RLock()
-	current := s.sessions[r.ticket]
+	current, ticket := s.sessions[r.ticket], r.ticket
 	s.mutex.RUnlock()
 	var c claim
 	var err error
@@ -52,6 +52,9 @@ func (s *Server) answerSteering(r *request, now instant) *response {
 		r.ticket = s.getPortableTicket(current) // the manifest names it only in other relays' URLs
 	} else if c, err = verifyClaim(s.Keys, r, s.Now()); err != nil {
 		return refuseTicket(err)
+	}
+	if r.keepsVoucher {
+		s.Keys.KeepVoucher(r.voucher, ticket, r.stream)
 	}
 	if r.holders == "" {
 		return newClientError(wire.CodeBadRequest, errors.New("the URL names no pathway"))

@@ -39,6 +39,7 @@ type store struct {
 	segments  atomic.Pointer[[]*stored] // in ascending sequence; never nil
 	activeAt  atomic.Int64              // instant
 	startedAt instant
+	fillTime  atomic.Int64 // from startedAt until its newcomers could start; 0 until then
 }
 
 func newStore(now instant) *store {

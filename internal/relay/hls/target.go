@@ -97,7 +97,9 @@ type request struct {
 	blockPart        int    // resourcePlaylist: how many of its parts; 0 for all
 	findsKeyframe    bool   // resourcePlaylist: the player chooses where it starts
 	highestRendition string // resourceMultivariant: the name of the last one to list
+	hasRendition     bool   // resourceMultivariant: highestRendition is given; "" then names the stream's highest
 	pathwayID        string // resourceSteering
+	keepsVoucher     bool   // resourceSteering: another holder has sent it; see shareVouchers
 
 	// Of the CDN.
 	peer       netip.Addr
@@ -144,10 +146,11 @@ func (r *request) parseSessionResource(path, query string) error {
 	switch {
 	case path == steeringName:
 		r.kind, r.pathwayID = resourceSteering, findParameter(query, "_HLS_pathway")
+		r.keepsVoucher = query == keepVoucherQuery
 		return nil
 	case path == entryName:
 		values, err := url.ParseQuery(query)
-		r.kind, r.highestRendition = resourceMultivariant, values.Get("rendition")
+		r.kind, r.highestRendition, r.hasRendition = resourceMultivariant, values.Get("rendition"), values.Has("rendition")
 		return err
 	case name == playlist.FileName:
 		r.kind, r.findsKeyframe = resourcePlaylist, findParameter(query, "start") == "any"

@@ -60,6 +60,11 @@ func (d *floodDetector) isSuspect(identity uint64) bool {
 	return d.isActive && (d.source == 0 || d.source == identity)
 }
 
+// isAtLimit reports whether a join of identity gets no reservation.
+func (d *floodDetector) isAtLimit(identity uint64) bool {
+	return d.isSuspect(identity) && d.heldWeight >= 1
+}
+
 // sumOutcomes returns the weights of the outcomes for which isSuspect equals ofSuspects.
 func (d *floodDetector) sumOutcomes(ofSuspects bool) (expired, used float64) {
 	for _, outcome := range d.outcomes {
@@ -119,6 +124,7 @@ func (s *Server) adoptAcceptance(current *session, acceptance *edge.Acceptance, 
 	s.flood.recordAdmission(now)
 	current.identity = identity
 	current.unusedWeight = min(current.entry.Rate/(unusedShare*s.Self.EgressRate), 1.0/minUnusedCount)
+	s.addUnlisted(current)
 	s.limitUnused(current)
 }
 
@@ -127,11 +133,15 @@ func (s *Server) limitUnused(current *session) {
 	if current.unusedWeight == 0 || !s.flood.isSuspect(current.identity) {
 		return
 	}
-	isAtLimit := s.flood.heldWeight >= 1
+	isAtLimit := s.flood.isAtLimit(current.identity)
 	s.flood.heldWeight += current.unusedWeight
-	if !isAtLimit {
-		return
+	if isAtLimit {
+		s.releaseUnused(current)
 	}
+}
+
+// releaseUnused releases an unused reservation before its timeout. The session's first segment reserves again.
+func (s *Server) releaseUnused(current *session) {
 	s.Admission.SkipReleaseHold(current.entry)
 	if current.listedAt.Load() == 0 {
 		s.removeSession(current)
@@ -164,24 +174,18 @@ func (s *Server) recordOutcome(current *session, isUsed bool, now instant) {
 }
 
 func (s *Server) forgetUnused(current *session) {
+	s.removeUnlisted(current)
 	if s.flood.isSuspect(current.identity) {
 		s.flood.heldWeight -= current.unusedWeight
 	}
 	current.unusedWeight = 0
 }
 
-// getReservationTimeout returns reservationTimeout, plus the stream's keyframe interval for a newcomer at a cloud relay.
-// That player waits for a keyframe at the holder of its playlists, and makes no request here until then.
+// getReservationTimeout returns reservationTimeout, plus the waits for its start and for a keyframe for a newcomer at a cloud relay.
+// That player waits at the holder of its playlists, and makes no request here until then.
 func (s *session) getReservationTimeout() time.Duration {
 	if s.unusedWeight == 0 || s.server.Self.Tier != topology.TierCloud {
 		return reservationTimeout
 	}
-	var interval, maxInterval time.Duration
-	for _, item := range s.feed.current.Load().items {
-		if interval += item.Duration; item.Independent || item.IsLeadingGap {
-			interval = 0
-		}
-		maxInterval = max(maxInterval, interval)
-	}
-	return reservationTimeout + maxInterval
+	return reservationTimeout + max(s.claim.issuedAt.Sub(s.startedAt), 0) + findKeyframeWait(s.feed.current.Load().items)
 }

@@ -50,6 +50,41 @@ func TestBurstOfJoinsIsAdmittedOnlyWithReservations(t *testing.T) {
 }
 
 func TestSessionsThatNeverFetchHoldLittleAndNotForLong(t *testing.T) {
+	c, r := startSmallRelay(t)
+	c.userAgent = "flood0"
+	c.play(c.join("edge-0", "")[0], "edge-0", 0)
+	r.mutex.Lock()
+	floodIdentity := r.listSessions()[0].identity
+	r.mutex.Unlock()
+	c.countAdmittedJoins(60, "flood", 1)
+	last := c.join("edge-0", "")[0]
+	c.countAdmittedJoins(50, "flood", 1)
+	for index := 0; c.countAdmittedJoins(1, fmt.Sprint("player-", index), 1) == 1; index++ {
+		r.mutex.Lock()
+		r.releaseRevoked()
+		r.mutex.Unlock()
+	}
+	var heldRate float64
+	r.mutex.Lock()
+	for _, current := range r.listSessions() {
+		if current.identity == floodIdentity && current.fetchedAt.Load() == 0 {
+			heldRate += current.entry.Rate
+		}
+	}
+	r.mutex.Unlock()
+	if heldRate > (unusedShare+0.011)*testLinkRate {
+		t.Errorf("one client's unused sessions reserve %.0f while other clients are queued", heldRate)
+	}
+	if free := r.Admission.GetFree(ledger.PriorityCrowd); free < -0.011*testLinkRate {
+		t.Errorf("the reservations exceed the newcomers' limit by %.0f", -free)
+	}
+	c.play(last, "edge-0", 0) // it lost its reservation, and reserves on use
+	if r.sweep(reservationTimeout + time.Second); r.getReport().Viewers != 0 || len(r.sessions) != 2 || len(r.unlistedWeights) != 0 {
+		t.Errorf("%d sessions and the weights %v are left, with the report %+v", len(r.sessions), r.unlistedWeights, r.getReport())
+	}
+}
+
+func TestDetectedFloodHoldsLittleAndNotForLong(t *testing.T) {
 	for _, userAgentCount := range []int{1, 50} {
 		t.Run(fmt.Sprint(userAgentCount, " clients"), func(t *testing.T) {
 			c, r := startSmallRelay(t)

@@ -112,3 +112,33 @@ func TestRelayThatHasJustStartedDoesNotLowerAnUpgradedSession(t *testing.T) {
 	c.keys.TicketClock.Synchronize(time.Now(), time.Now())
 	c.play(variant, "edge-0", 1)
 }
+
+func TestSessionRisesOnlyAsANewcomerAndOnlyOnce(t *testing.T) {
+	c := startCluster(t, "", "edge-0")
+	variant := c.join("edge-0", "?rendition=low")[0]
+	c.play(variant, "edge-0", 0)
+	entry := strings.TrimSuffix(variant, "0/live.m3u8") + entryName
+	release := c.fill("edge-0", -0.02*testLinkRate)
+	if variants := c.listURIs(entry + "?rendition=high"); len(variants) != 1 {
+		t.Errorf("a full relay lists %q, expected one variant", variants)
+	}
+	release()
+	if variants := c.listURIs(entry); len(variants) != 1 {
+		t.Errorf("without a rendition got %q, expected one variant", variants)
+	}
+	raised := c.listURIs(entry + "?rendition=high")
+	if len(raised) != 2 {
+		t.Fatalf("got %q, expected two variants", raised)
+	}
+	c.play(raised[1], "edge-0", 1)
+	if repeated := c.listURIs(entry + "?rendition="); !slices.Equal(repeated, raised) || c.relays["edge-0"].getReport().Viewers != 2 {
+		t.Errorf("a repeat lists %q, expected %q and no further viewer", repeated, raised)
+	}
+}
+
+func TestRelayThatRestartsWithoutTheDirectoryKeepsAnUpgrade(t *testing.T) {
+	c := startCluster(t, "", "edge-0")
+	c.keys.TicketClock.Start(time.Now())
+	c.relays["edge-0"].RestoreUpgradeTime(time.Now().Add(-time.Second))
+	c.play(c.joinEarlier("edge-0", "edge-0"), "edge-0", 1)
+}

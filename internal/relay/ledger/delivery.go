@@ -133,6 +133,11 @@ func (d *Delivery) isCongested() bool {
 	return isGrowing || d.Lateness > congestedLateness*d.SampleCount
 }
 
+// hasStandingQueue takes the usual delivery time of a segment in seconds, or 0 if that is not known.
+func (d *Delivery) hasStandingQueue(baseline float64) bool {
+	return baseline > 0 && d.Lateness > queuedLateness*d.SampleCount && d.deliveryTime > (baseline+queuedDelay.Seconds())*d.deliveryCount
+}
+
 // summarizePaths returns the share of the paths that are impaired, and the share of the bytes that were delivered in
 // time.
 // A network weighs the square root of its samples, so that one large network does not outvote the others.

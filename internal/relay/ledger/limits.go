@@ -63,6 +63,8 @@ var estimateMargins = resource.Usage{CPU: 0.1, Memory: 0.3, Descriptors: 0.02}
 type Fleet struct {
 	ReserveShare float64 // of each link; see ComputeReserveShare
 	CentralCount int
+	// MinCentralShare of a central relay's link stays open to viewers; see Links.ComputeFleet.
+	MinCentralShare float64
 }
 
 // ComputeReserveShare returns the share of each link with which the others hold factor times the load of the largest.
@@ -93,7 +95,7 @@ func GetShares(tier topology.Tier, fleet Fleet) (s Shares) {
 		if count := float64(fleet.CentralCount); count > 1 {
 			s[PrioritySeller] = min(centralSellerShare, FillShare*(count-1)/count)
 		}
-		s[PriorityCrowd] = min(s[PriorityCrowd], s[PrioritySeller]*centralViewerShare/centralSellerShare)
+		s[PriorityCrowd] = min(max(s[PriorityCrowd], fleet.MinCentralShare), s[PrioritySeller]*centralViewerShare/centralSellerShare)
 		s[PriorityNewcomer] = s[PriorityCrowd]
 		s[PriorityDrain], s[PriorityDisplaced] = s[PrioritySeller], s[PrioritySeller]
 		s[PriorityResume] = centralResumeShare
@@ -104,6 +106,21 @@ func GetShares(tier topology.Tier, fleet Fleet) (s Shares) {
 	s[PriorityKeep] = s[PriorityNewcomer]
 	s[PriorityLastResort] = lastResortShare
 	return s
+}
+
+// movedSubscriptionFactor covers the catch-up of a failed parent's subscriptions, and their uneven spread over the others.
+const movedSubscriptionFactor = 2.25
+
+// GetParentShare returns the share of the link of a relay of tier that newcomers' subscriptions may fill. The other
+// central relays then hold a failed one's subscribers, with the slack of DefaultReserveFactor on their whole load or of
+// movedSubscriptionFactor on what moves.
+func GetParentShare(tier topology.Tier, fleet Fleet) float64 {
+	factor := DefaultReserveFactor
+	if tier == topology.TierCentral && fleet.CentralCount > 1 {
+		moved := 1 / float64(fleet.CentralCount-1)
+		factor = max(factor, min(factor*(1+moved), 1+movedSubscriptionFactor*moved))
+	}
+	return FillShare / factor
 }
 
 // getMaxUsage returns the limits of priority in the other resources. They follow the link's, so each resource has the

@@ -15,6 +15,8 @@ const (
 	minProbeSampleCount = 4
 	// baselineWeight is that of a round in the baseline when delivery is slower than it. Faster rounds weigh half.
 	baselineWeight = 1.0 / 64
+	// minBaseline, in seconds, is for deliveries that are faster than the kernel's clock.
+	minBaseline = 0.001
 )
 
 // linkProbe tells whether a link queues, from the bytes that its viewers get anyway. See
@@ -22,13 +24,19 @@ const (
 type linkProbe struct {
 	baseline float64 // mean delivery time of a segment while the rate was not cut, in seconds; 0 until known
 
+	// The first round from calibratesAt on is written no faster than the load requires, and sets the baseline.
+	calibratesAt  time.Time
+	isCalibrating bool
+
 	startedAt                 time.Time // of the round
 	deliveryTime, sampleCount float64   // the round's sums
 }
 
-func (p *linkProbe) startRound(now time.Time) { *p = linkProbe{baseline: p.baseline, startedAt: now} }
+func (p *linkProbe) startRound(now time.Time) {
+	*p = linkProbe{baseline: p.baseline, calibratesAt: p.calibratesAt, isCalibrating: !now.Before(p.calibratesAt), startedAt: now}
+}
 
-// observe returns, at the end of each round, how much longer than usual its deliveries took. That is 0 if there were
+// observe returns, at the end of each round of probes, how much longer than usual its deliveries took. That is 0 if there were
 // too few to tell. Unless isCut, it learns the baseline.
 func (p *linkProbe) observe(now time.Time, delivery *Delivery, isCut bool) (delay time.Duration, isOver bool) {
 	elapsed := now.Sub(p.startedAt)
@@ -44,12 +52,15 @@ func (p *linkProbe) observe(now time.Time, delivery *Delivery, isCut bool) (dela
 		return 0, true
 	}
 	switch meanTime := p.deliveryTime / p.sampleCount; {
+	case isCut && p.isCalibrating:
+		p.baseline, p.calibratesAt = max(meanTime, minBaseline), now.Add(maxHoldTime)
+		return 0, false
 	case isCut:
 		delay = time.Duration((meanTime - p.baseline) * float64(time.Second))
 	case p.baseline == 0:
-		p.baseline = meanTime
+		p.baseline = max(meanTime, minBaseline)
 	case meanTime < p.baseline:
-		p.baseline = (p.baseline + meanTime) / 2
+		p.baseline = max((p.baseline+meanTime)/2, minBaseline)
 	default:
 		p.baseline += baselineWeight * (min(meanTime, 2*p.baseline+impairedDelay.Seconds()) - p.baseline)
 	}

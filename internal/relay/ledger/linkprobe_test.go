@@ -64,6 +64,20 @@ func TestCutEndsSoonAfterItsCauseAndNotBefore(t *testing.T) {
 	}
 }
 
+func TestLinkThatStaysSlowIsNotOverloadedAgain(t *testing.T) {
+	for _, factor := range []float64{0.1, 0.2, 0.5, 0.7} {
+		l := newProbedLink()
+		l.run(6*time.Second, factor*testRate) // until the load has been cut
+		l.overloadedTime = 0
+		if rate := l.run(time.Hour, factor*testRate); l.overloadedTime > 0 || rate < 0.5*factor*testRate {
+			t.Errorf("factor %g: rate = %.0f, and the link was overloaded again for %v", factor, rate, l.overloadedTime)
+		}
+		if rate := l.run(10*time.Second, testRate); rate != testRate {
+			t.Errorf("factor %g: rate = %.0f after 10 s, expected %.0f", factor, rate, testRate)
+		}
+	}
+}
+
 func TestProbesFollowALinkThatRecoversInPart(t *testing.T) {
 	l := newProbedLink()
 	l.run(10*time.Second, 0.2*testRate)

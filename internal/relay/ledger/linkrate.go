@@ -11,6 +11,10 @@ const (
 	// segment, beyond chance, or when it has already reached congestedLateness.
 	congestedGrowth   = 0.12
 	congestedLateness = 0.7
+	// A link that was filled gradually has a standing queue instead: lateness stays at queuedLateness or more, and a
+	// segment takes queuedDelay longer than the probes' baseline.
+	queuedLateness    = 0.3
+	queuedDelay       = 600 * time.Millisecond
 	minStandardErrors = 4.5
 	minSampleCount    = 20
 	sampleDecay       = 0.6 // per observation, once there are enough samples
@@ -25,7 +29,7 @@ const (
 	// Each round of probes without queueing raises the rate: by firstStepShare of the configured rate,
 	// and then by twice the previous step. Five rounds restore it from the lowest.
 	firstStepShare = 0.031
-	// Queueing stops the raises for maxHoldTime after a cut, since the probes' baseline may be out of date.
+	// While the rate is cut, the probes' baseline is measured again every maxHoldTime, since the paths may have changed.
 	maxHoldTime = time.Minute
 
 	// While the rate is cut, pacing allows for catching up, and for refusals and handshakes, which do not shrink.
@@ -48,10 +52,10 @@ type linkEvidence struct {
 type linkEstimator struct {
 	configuredRate, rate, pacingRate float64
 
-	accumulated                     Delivery
-	cutAt, ignoreUntil, congestedAt time.Time
-	probe                           linkProbe
-	step                            float64 // of the next raise
+	accumulated              Delivery
+	ignoreUntil, congestedAt time.Time
+	probe                    linkProbe
+	step                     float64 // of the next raise
 }
 
 func newLinkEstimator(configuredRate float64) *linkEstimator {
@@ -68,15 +72,18 @@ func (e *linkEstimator) observe(now time.Time, evidence *linkEvidence) float64 {
 		e.probe.startRound(now)
 	} else if keptShare := e.judgeDelivery(now, evidence); keptShare < 1 {
 		e.rate = max(keptShare*min(evidence.reserved/FillShare, e.rate), minLinkRateShare*e.configuredRate)
-		e.cutAt, e.ignoreUntil = now, now.Add(timing.SteadyTime)
+		e.ignoreUntil = now.Add(timing.SteadyTime)
+		e.probe.calibratesAt = now.Add(maxHoldTime)
 		e.step = firstStepShare * e.configuredRate
 	} else if delay, isOver := e.probe.observe(now, &evidence.Delivery, e.rate < e.configuredRate); isOver {
-		e.applyProbe(now, evidence.reserved, delay)
+		e.applyProbe(evidence.reserved, delay)
 	}
 
 	// Clients that cannot be moved are still served, so pacing stays above what is reserved.
 	pacingRate := pacingHeadroom*max(e.rate, evidence.reserved) + controlShare*e.configuredRate
-	if isProbing := !now.Add(TickInterval).Before(e.ignoreUntil); isProbing {
+	if e.probe.isCalibrating && e.rate < e.configuredRate {
+		pacingRate = pacingHeadroom * max(evidence.reserved, minLinkRateShare*e.configuredRate)
+	} else if isProbing := !now.Add(TickInterval).Before(e.ignoreUntil); isProbing {
 		pacingRate = max(pacingRate, probeFactor*e.rate)
 	}
 	e.pacingRate = PaceShare * min(pacingRate, e.configuredRate)
@@ -84,10 +91,7 @@ func (e *linkEstimator) observe(now time.Time, evidence *linkEvidence) float64 {
 }
 
 // applyProbe follows a round of probes whose deliveries took delay longer than usual.
-func (e *linkEstimator) applyProbe(now time.Time, reserved float64, delay time.Duration) {
-	if now.Sub(e.cutAt) >= maxHoldTime {
-		delay = 0
-	}
+func (e *linkEstimator) applyProbe(reserved float64, delay time.Duration) {
 	if delay > queueingTime/2 {
 		e.step = firstStepShare * e.configuredRate
 	}
@@ -115,7 +119,7 @@ func (e *linkEstimator) judgeDelivery(now time.Time, evidence *linkEvidence) flo
 	e.accumulated = Delivery{}
 	e.accumulated.addScaled(&seen, sampleDecay)
 	impairedShare, deliveredShare := seen.summarizePaths()
-	if seen.isCongested() {
+	if seen.isCongested() || seen.hasStandingQueue(e.probe.baseline) {
 		e.congestedAt = now
 	}
 	// Lateness grows at once, and may have stopped growing by the time that most paths have been impaired.

@@ -53,6 +53,7 @@ func (l *testLink) run(duration time.Duration, getLateness func(viewer int) floa
 			v.path.RecordSegment()
 			evidence.AddPathSample(v.network, v.path.Observe(l.now, v.busyTime, lateness-v.lateness, lateness == 1), lateness)
 			evidence.AddSample(lateness, lateness-v.lateness)
+			evidence.AddDeliveryTime(v.path.GetDeliveryTime(), false)
 			v.lateness = lateness
 		}
 		previous := l.estimator.rate
@@ -95,6 +96,15 @@ func TestOwnLinkIsCutToBelowWhatItDelivered(t *testing.T) {
 		}
 		if rate := l.run(time.Minute, func(int) float64 { return 0 }); rate != testRate {
 			t.Errorf("rate recovered to %.0f, expected %.0f", rate, testRate)
+		}
+	}
+}
+
+func TestStandingQueueThatGrewSlowlyCutsTheLink(t *testing.T) {
+	l, rate := newTestLink(getOwnNetwork), testRate
+	for lateness := 0.04; rate == testRate; lateness = min(lateness+0.04, 0.68) {
+		if rate = l.run(time.Second, func(int) float64 { return lateness }); l.now.After(time.Unix(1060, 0)) {
+			t.Fatalf("rate = %.0f with a lateness of %.2f for 30 s", rate, lateness)
 		}
 	}
 }

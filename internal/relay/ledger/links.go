@@ -12,6 +12,7 @@ type Links struct {
 	centralRate  float64
 	// outsideRate and largestRate are of the edges and cloud relays, which hold the failover reserve.
 	outsideRate, largestRate float64
+	hasEdge                  bool
 }
 
 // Add counts relayCount relays of tier, each with linkRate.
@@ -21,25 +22,32 @@ func (l *Links) Add(tier topology.Tier, linkRate float64, relayCount int) {
 		l.centralRate += linkRate * float64(relayCount)
 	} else if relayCount > 0 {
 		l.outsideRate += linkRate * float64(relayCount)
-		l.largestRate = max(l.largestRate, linkRate)
+		l.largestRate, l.hasEdge = max(l.largestRate, linkRate), l.hasEdge || tier != topology.TierCloud
 	}
 }
 
-// ComputeFleet sizes the reserve for reserveFactor times the load of the largest edge or cloud relay.
+// ComputeFleet sizes the reserve for reserveFactor times the load of the largest edge or cloud relay. In a cluster
+// without edges, the cloud relays take no more capacity from the central relays than they add.
 func (l Links) ComputeFleet(reserveFactor float64) Fleet {
-	return Fleet{ReserveShare: ComputeReserveShare(l.largestRate, l.outsideRate, reserveFactor), CentralCount: l.centralCount}
+	fleet := Fleet{ReserveShare: ComputeReserveShare(l.largestRate, l.outsideRate, reserveFactor), CentralCount: l.centralCount}
+	if !l.hasEdge && l.outsideRate > 0 && l.centralRate > 0 {
+		ownedShare := GetShares(topology.TierCentral, Fleet{ReserveShare: minReserveShare, CentralCount: l.centralCount})[PriorityCrowd]
+		addedRate := GetShares(topology.TierCloud, fleet)[PriorityCrowd] * l.outsideRate
+		fleet.MinCentralShare = max(ownedShare-addedRate/l.centralRate, 0)
+	}
+	return fleet
 }
 
 // ComputeMaxViewerRate returns the rate of viewers that the others' reserves can take over from a relay of tier with
 // linkRate, or +Inf if the relay's shares already ensure that.
 func (l Links) ComputeMaxViewerRate(tier topology.Tier, linkRate, reserveFactor float64) float64 {
+	fleet := l.ComputeFleet(reserveFactor)
 	if tier == topology.TierCentral {
 		if l.largestRate == 0 {
 			return math.Inf(1)
 		}
-		return l.largestRate * FillShare // the reserve is sized for that many viewers
+		return max(l.largestRate*FillShare, linkRate*fleet.MinCentralShare) // the reserve is sized for the former
 	}
-	fleet := l.ComputeFleet(reserveFactor)
 	if fleet.ReserveShare < MaxReserveShare || linkRate <= l.outsideRate/2 {
 		return math.Inf(1)
 	}

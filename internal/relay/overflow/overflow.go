@@ -109,6 +109,14 @@ func (t *Table) HasSharedTimeline() bool {
 	return loads != nil && loads.CDN.HasSharedTimeline
 }
 
+// GetNominalFillerUntil is topology.CDNHint.NominalFillerUntil, or the zero time.
+func (t *Table) GetNominalFillerUntil() time.Time {
+	if loads := t.options.GetLoads(); loads != nil && loads.CDN.NominalFillerUntil != 0 {
+		return time.UnixMilli(loads.CDN.NominalFillerUntil)
+	}
+	return time.Time{}
+}
+
 // FormatURL returns the directory of a show at the CDN, or "" if there is none. It is the same at every relay.
 func (t *Table) FormatURL(stream string, status *wire.Status) string {
 	baseURL := t.GetCDNURL()

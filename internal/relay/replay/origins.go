@@ -62,7 +62,7 @@ func (p *originPool) listHalls(nodes [2]*topology.Node) []hall {
 		}
 		o := p.byAddress[node.Address]
 		if o == nil {
-			o = &origin{address: node.Address, keys: p.keys, idle: make(chan *history.Client)}
+			o = &origin{address: node.Address, keys: p.keys, getView: p.getView, idle: make(chan *history.Client)}
 			p.byAddress[node.Address] = o
 		}
 		if failedAt := o.failedAt.Load(); node.Alive && (failedAt == nil || time.Since(*failedAt) > avoidTime) {
@@ -78,6 +78,7 @@ func (p *originPool) listHalls(nodes [2]*topology.Node) []hall {
 type origin struct {
 	address  string
 	keys     *auth.Keys
+	getView  func() *topology.View
 	idle     chan *history.Client // each sender is a goroutine that holds an idle connection
 	failedAt atomic.Pointer[time.Time]
 }
@@ -129,7 +130,18 @@ func (o *origin) readSegments(ctx context.Context, stream string, first, last se
 func (o *origin) listBroadcasts(ctx context.Context, stream string, highestEpoch uint32) (listing history.Listing, err error) {
 	err = o.call(ctx, func(ctx context.Context, client *history.Client) (err error) {
 		listing, err = client.ListBroadcasts(ctx, stream, highestEpoch)
+		listing.CaughtUp = listing.CaughtUp || arePeers(o.getView(), client.GetOriginID(), listing.CachedPeerID)
 		return err
 	})
 	return listing, err
+}
+
+// arePeers reports whether view has originID and peerID as the two halls of one shard.
+func arePeers(view *topology.View, originID, peerID string) bool {
+	node, peer := view.Nodes[originID], view.Nodes[peerID]
+	if node == nil || peer == nil {
+		return false
+	}
+	halls := view.FindOrigins(node.Shard)
+	return halls == [...]*topology.Node{node, peer} || halls == [...]*topology.Node{peer, node}
 }

@@ -27,6 +27,8 @@ const (
 	// While most sources have that, one must lag by slowedLagLimit to be left.
 	minSlowdown    = 25 * time.Millisecond
 	slowedLagLimit = 2 * timing.LinkStalenessLimit
+	// A parent has failed after failedParentSilence. By then the routes have left any that fell silent together with it.
+	failedParentSilence = timing.LinkStalenessLimit + timing.LinkHeartbeatInterval
 	// punctualLag allows for the interval between two heartbeats.
 	punctualLag = timing.LinkStalenessLimit - timing.LinkHeartbeatInterval
 )
@@ -52,6 +54,13 @@ type recovery struct {
 	shortAt     time.Time // the latest evidence of a shortage
 	// isLimited: the relay is unsteady, or isReturning. The budget applies only then.
 	isLimited bool
+	// isLinkLimited: it is so by its own sources' links, and not only because parents report that the halls are late.
+	// Streams then stay at their second parents. Otherwise they return, since two parents pull a stream twice.
+	isLinkLimited bool
+
+	// failedParent was last silent at failedAt. The catch-up of its streams can delay the other sources on a shared link.
+	failedParent *Source
+	failedAt     time.Time
 
 	balance    float64 // bytes; one payment may overdraw it
 	demandRate float64 // of all routes, in bytes per second
@@ -70,15 +79,19 @@ func (r *recovery) update(sources []*Source, receivedSize int64, now time.Time) 
 		r.congestedAt = now
 	}
 	r.judgeParents(&t, now)
+	r.recordFailedParent(sources, now)
 	r.isLasting = now.Sub(r.congestedAt) <= maxQueueingGap && now.Sub(r.congestedSince) >= shortageDelay &&
 		now.Sub(r.backlogAt) >= shortageDelayAfterCut
 	if r.isLasting && t.laggingCount >= max(minQueueingCount, (t.parents.count+1)/2) {
 		r.shortAt = now
 	}
 	r.isSlowed = t.slowedCount >= minQueueingCount && 2*t.slowedCount >= len(sources)
-	r.isCongested = now.Sub(r.congestedAt) < timing.SteadyTime || t.unsteadyCount >= minQueueingCount
-	r.isUnsteady = r.isCongested || !t.isAnyPunctual || now.Sub(r.isolatedAt) < timing.SteadyTime ||
+	isLinkCongested := now.Sub(r.congestedAt) < timing.SteadyTime
+	isLinkUnsteady := isLinkCongested || !t.isAnyPunctual || now.Sub(r.isolatedAt) < timing.SteadyTime ||
 		r.isAfterSharedCut(now)
+	r.isCongested = isLinkCongested || t.unsteadyCount >= minQueueingCount
+	r.isUnsteady = isLinkUnsteady || r.isCongested
+	r.isLinkLimited = isLinkUnsteady || r.isReturning(now)
 	r.isLimited = r.isUnsteady || r.isReturning(now)
 
 	limit := r.demandRate * recoveryBurstTime.Seconds()
@@ -102,6 +115,20 @@ func (r *recovery) judgeParents(t *sourceTally, now time.Time) {
 	if parents.areMany(parents.lateCount) {
 		r.manyLateAt = now
 	}
+}
+
+// recordFailedParent keeps the first parent that fails until timing.SteadyTime after its silence.
+func (r *recovery) recordFailedParent(sources []*Source, now time.Time) {
+	for _, source := range sources {
+		isSilent := !source.isOrigin() && source.peer.Silence >= failedParentSilence
+		if isSilent && (source == r.failedParent || !r.isAfterFailover(now)) {
+			r.failedParent, r.failedAt = source, now
+		}
+	}
+}
+
+func (r *recovery) isAfterFailover(now time.Time) bool {
+	return now.Sub(r.failedAt) < timing.SteadyTime
 }
 
 func (r *recovery) isShort(now time.Time) bool { return now.Sub(r.shortAt) < shortageHoldTime }
@@ -141,7 +168,8 @@ func (r *recovery) explainsLag(late *Source, now time.Time) bool {
 	if late.lag >= slowedLagLimit && now.Sub(r.manyLateAt) >= maxQueueingGap {
 		return false
 	}
-	return r.isCongested && late.peer.Silence < maxQueueingGap || r.isSlowed && late.lag < slowedLagLimit
+	isSlowed := r.isSlowed || r.isAfterFailover(now) && late != r.failedParent
+	return r.isCongested && late.peer.Silence < maxQueueingGap || isSlowed && late.lag < slowedLagLimit
 }
 
 func (r *recovery) hasBalance() bool { return r.balance >= 0 }

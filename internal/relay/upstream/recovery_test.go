@@ -257,3 +257,29 @@ func TestSilenceOfCongestedParentsDoesNotPostponeAShortage(t *testing.T) {
 		}
 	}
 }
+
+func TestMostWatchedStreamDrawsOnTheBudgetFirstAtAnyBitrate(t *testing.T) {
+	n := newNetwork(t, 1)
+	v, _ := n.startViewer(false)
+	n.addTail(v.node, 4)
+	v.router.routesByName[testStream].rate = 1e9
+	if v.router.rankRoutes(); v.router.routes[0].stream.Name != testStream {
+		t.Errorf("the first route is that of %s, expected %s", v.router.routes[0].stream.Name, testStream)
+	}
+}
+
+func TestCatchUpOfAFailoverCausesNoFurtherMove(t *testing.T) {
+	n := newNetwork(t, 1)
+	v, parent := n.startViewer(false)
+	other := getOtherParent(parent)
+	v.isCutFrom[parent] = true
+	n.run(time.Second)
+	v.expectSources(other.ID)
+	other.backlogDelay = link.StalenessLimit + 100*time.Millisecond
+	n.run(time.Second)
+	v.expectSources(other.ID)
+	other.backlogDelay = slowedLagLimit
+	if n.run(time.Second); v.router.routesByName[testStream].hasPathAt(v.router.sourcesByID[other.ID]) {
+		t.Errorf("the route stays at %s, expected it to leave at a lag of %v", other.ID, slowedLagLimit)
+	}
+}

@@ -72,7 +72,7 @@ func (r *Router) reconcileRoute(current *route, now time.Time) {
 	if current.state == stateClosed {
 		return
 	}
-	demand := current.stream.TakeDemand(now, timing.SubscriptionLinger)
+	demand := current.stream.TakeDemand(now, current.getLinger(now))
 	if !demand.Active {
 		r.closeRoute(current)
 		return
@@ -122,6 +122,18 @@ func (r *Router) reconcileRoute(current *route, now time.Time) {
 	if state != current.state {
 		current.state, current.stateSince = state, now
 	}
+}
+
+// getLinger returns 0 while a hall's own link is short. The subscribers may have moved to a parent that pulls the stream too.
+func (r *route) getLinger(now time.Time) time.Duration {
+	if slices.ContainsFunc(r.paths, func(p *path) bool { return p.source.isPacedHall(now) && p.source.getDelay() >= minDelay }) {
+		return 0
+	}
+	// A parent reserves the lowest rendition for a subscription to the status alone, so queued viewers would keep it full.
+	if r.requestedSince.IsZero() && slices.ContainsFunc(r.paths, func(p *path) bool { return p.source.isFull }) {
+		return 0
+	}
+	return timing.SubscriptionLinger
 }
 
 func (r *route) applyDemand(demand *live.Demand, now time.Time) {

@@ -192,6 +192,7 @@ func (r *Router) updateSources(now time.Time) (isHealthChanged bool) {
 		if isUnsteady && !r.holdsSlot && slices.ContainsFunc(r.holders, isSource) {
 			source.unsteadyAt = now
 		}
+		r.updateFullness(source, now)
 		source.logHealth(r.logger, now)
 		if source.connection.countPaths() == 0 && now.Sub(source.usedAt) > sourceIdleTimeout {
 			r.removeSource(source)
@@ -278,8 +279,8 @@ func (r *Router) selectStandby() (selected *topology.Node) {
 	return selected
 }
 
-func (r *Router) isNodeHealthy(node *topology.Node) bool {
-	return node != nil && r.sourcesByID[node.ID] != nil && r.sourcesByID[node.ID].isHealthy
+func (r *Router) isNodeReachable(node *topology.Node) bool {
+	return node != nil && r.sourcesByID[node.ID] != nil && r.sourcesByID[node.ID].isReachable()
 }
 
 // SetView routes by a new placement table.

@@ -58,7 +58,7 @@ func (r *Router) selectTargets(current *route, lease live.Lease, now time.Time) 
 			for _, origin := range r.acquireOrigins(assignment.Shard, now) {
 				if origin.connection != nil && !current.isAvoided(origin, now) {
 					selected.targets = append(selected.targets, target{origin, lease.Slot, lease.Token})
-					selected.isReachable = selected.isReachable || origin.isHealthy && neededShards&(1<<assignment.Shard) != 0
+					selected.isReachable = selected.isReachable || origin.isReachable() && neededShards&(1<<assignment.Shard) != 0
 				}
 			}
 		}
@@ -79,6 +79,7 @@ func (r *Router) selectTargets(current *route, lease live.Lease, now time.Time) 
 			}
 		}
 	}
+	deferFullCandidates(current, candidates)
 	slices.SortStableFunc(candidates, func(a, b target) int {
 		return cmp.Compare(a.source.unreachableShards&neededShards, b.source.unreachableShards&neededShards)
 	})
@@ -96,7 +97,7 @@ func (r *Router) selectTargets(current *route, lease live.Lease, now time.Time) 
 		}
 		return selected
 	}
-	selected.addTarget(current, candidates, r.recovery.isLimited, now)
+	selected.addTarget(current, candidates, r.recovery.isLinkLimited, now)
 	selected.isReachable = selected.isReachable || len(candidates) > 0
 	return selected
 }
@@ -189,22 +190,26 @@ func (selected *selection) addTarget(current *route, candidates []target, isLimi
 	selected.targets = append(selected.targets, best)
 }
 
-// rankSlots returns the stream's slots, with the newest grants known here, in
-// order of preference. All edges agree on one parent for an ordinary stream, so
-// that it is pulled from the origins once; they spread over the slots of a hot one.
+// rankSlots is listRankedSlots with the newest grants known here.
 func (r *Router) rankSlots(current *route) []topology.Slot {
-	slots := slices.Clone(r.view.GetSlots(current.stream.Name))
-	seed := current.hash
-	if len(r.view.HotStreams[current.stream.Name]) > 0 {
-		seed ^= r.selfHash
-	}
+	slots := r.listRankedSlots(r.view, current.stream.Name, current.hash)
 	for index, slot := range slots {
 		if newer := r.newerGrants[slot.ID]; newer.Token > slot.Token {
 			slots[index] = newer
 		}
 	}
+	return slots
+}
+
+// listRankedSlots returns the slots of stream, whose hash is given, in order of preference. All edges agree on one parent
+// for an ordinary stream, so that it is pulled from the origins once; they spread over the slots of a hot one.
+func (r *Router) listRankedSlots(view *topology.View, stream string, hash uint64) []topology.Slot {
+	slots := slices.Clone(view.GetSlots(stream))
+	if len(view.HotStreams[stream]) > 0 {
+		hash ^= r.selfHash
+	}
 	slices.SortFunc(slots, func(a, b topology.Slot) int {
-		return cmp.Compare(topology.MixHash(seed^topology.HashString(a.ID)), topology.MixHash(seed^topology.HashString(b.ID)))
+		return cmp.Compare(topology.MixHash(hash^topology.HashString(a.ID)), topology.MixHash(hash^topology.HashString(b.ID)))
 	})
 	return slots
 }

@@ -1,7 +1,6 @@
 package upstream
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -34,6 +33,8 @@ type Observations struct {
 	SubscriberCount      int
 	// IsIngestLate is link.ConditionIngestLate.
 	IsIngestLate bool
+	// IsFull is link.ConditionFull.
+	IsFull bool
 }
 
 // Observe replaces the previous observations.
@@ -46,8 +47,7 @@ func (r *Router) Observe(observed Observations) {
 	})
 }
 
-// rankRoutes orders the routes by viewers per byte, highest first, and tells the sources of changed audiences.
-// The budget therefore serves as many viewers as it can.
+// rankRoutes orders the routes by live.CompareRanks, in which they draw on the budget, and tells the sources of changed audiences.
 func (r *Router) rankRoutes() {
 	r.recovery.demandRate = 0
 	for _, each := range r.routes {
@@ -60,7 +60,7 @@ func (r *Router) rankRoutes() {
 		}
 	}
 	slices.SortStableFunc(r.routes, func(a, b *route) int {
-		return cmp.Compare(live.ComputePriority(b.audience, b.rate), live.ComputePriority(a.audience, a.rate))
+		return live.CompareRanks(live.Rank{Audience: a.audience, Rate: a.rate}, live.Rank{Audience: b.audience, Rate: b.rate})
 	})
 }
 
@@ -92,9 +92,7 @@ func (r *Router) shedAt(source *Source) {
 			excess += shedShare * each.rate
 		}
 	}
-	byAudience := slices.Clone(r.routes)
-	slices.SortStableFunc(byAudience, func(a, b *route) int { return cmp.Compare(b.audience, a.audience) })
-	for _, each := range slices.Backward(byAudience[(len(byAudience)+1)/2:]) {
+	for _, each := range slices.Backward(r.routes[(len(r.routes)+1)/2:]) {
 		if excess > 0 && each.hasPathAt(source) && !each.hasSubscribers {
 			excess -= each.rate
 			each.closePaths()

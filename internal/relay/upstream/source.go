@@ -17,6 +17,8 @@ const (
 	sourceIdleTimeout = 10 * time.Second
 	// healthLogInterval bounds the log of a source whose health flaps, as all do on an overloaded machine.
 	healthLogInterval = 5 * time.Second
+	// saturationHoldTime covers the pause between two bursts of segments that end together.
+	saturationHoldTime = time.Second
 )
 
 // Link is the part of a link.Conn that a Router uses. Its methods must not block.
@@ -43,7 +45,14 @@ type Source struct {
 
 	healthyAt, troubledAt time.Time // the latest at which it was healthy or new, and late or disconnected
 	delayedAt             time.Time // see minDelay
-	unsteadyAt            time.Time // the latest at which it reported link.ConditionUnsteady
+	pacedAt               time.Time // the latest at which it reported link.ConditionPaced
+	// isSaturated: it is a hall that is heard, and whose own rate limit delays it. Any other relay would find it as late.
+	isSaturated bool
+	unsteadyAt  time.Time // the latest at which it reported link.ConditionUnsteady
+
+	// isFull: it has reported link.ConditionFull, and fullUntil has not passed.
+	isFull    bool
+	fullUntil time.Time
 
 	loggedAt            time.Time
 	unloggedChangeCount int
@@ -94,7 +103,7 @@ func (r *Router) acquireOrigins(shard int, now time.Time) (origins []*Source) {
 
 // removeSource leaves the source's paths to the Close of its connection.
 func (r *Router) removeSource(source *Source) {
-	source.isRemoved, source.isHealthy = true, false
+	source.isRemoved, source.isHealthy, source.isSaturated = true, false, false
 	isRemoved := func(other *Source) bool { return other == source }
 	r.sources, r.connected = slices.DeleteFunc(r.sources, isRemoved), slices.DeleteFunc(r.connected, isRemoved)
 	delete(r.sourcesByID, source.Node.ID)
@@ -118,8 +127,12 @@ func (s *Source) updateHealth(now time.Time) (isChanged bool) {
 	if s.isHeard() && s.getDelay() >= minDelay {
 		s.delayedAt = now
 	}
-	if isChanged = isHealthy != s.isHealthy || unreachableShards != s.unreachableShards; isChanged {
-		s.isHealthy, s.unreachableShards = isHealthy, unreachableShards
+	if s.peer.Conditions&link.ConditionPaced != 0 {
+		s.pacedAt = now
+	}
+	isSaturated := !isHealthy && s.isPacedHall(now)
+	if isChanged = isHealthy != s.isHealthy || unreachableShards != s.unreachableShards || isSaturated != s.isSaturated; isChanged {
+		s.isHealthy, s.unreachableShards, s.isSaturated = isHealthy, unreachableShards, isSaturated
 		s.unloggedChangeCount++
 	}
 	return isChanged
@@ -127,6 +140,13 @@ func (s *Source) updateHealth(now time.Time) (isChanged bool) {
 
 // getDelay returns for how long the latest heartbeat, and the media behind it, had waited.
 func (s *Source) getDelay() time.Duration { return s.lag - s.peer.Silence }
+
+func (s *Source) isPacedHall(now time.Time) bool {
+	return s.isOrigin() && s.isHeard() && now.Sub(s.pacedAt) < saturationHoldTime
+}
+
+// isReachable reports whether another path to s would not do better.
+func (s *Source) isReachable() bool { return s.isHealthy || s.isSaturated }
 
 func (s *Source) isOrigin() bool { return s.Node.Role == topology.RoleOrigin }
 
@@ -232,6 +252,12 @@ func (c *Connection) HandleFrame(now time.Time, frame wire.Frame) error {
 			// Subscribers must learn of a broadcast before its first delivery, which does not wait for the owner.
 			p.route.stream.BeginBroadcast(p.receivedStatus, message.Status)
 			p.receivedStatus = message.Status
+		}
+		return err
+	case wire.TypeShowEnd:
+		message, err := wire.ParseStreamShowEnd(frame)
+		if p := c.findPath(message.ID); err == nil && p != nil {
+			p.route.stream.RecordShowEnd(message.ShowEnd)
 		}
 		return err
 	case wire.TypeRejection:

@@ -18,6 +18,8 @@ type state struct {
 	isCongested       bool
 	unhealthyIDs      []string
 	conditions        link.Conditions
+	fullParents       fullParents
+	isFaultShared     bool // see Router.isFaultShared
 
 	// isBehindShortage: most subscribers are short, so this relay's viewers would take what those lack.
 	isBehindShortage bool
@@ -44,6 +46,8 @@ func (r *Router) publishState(now time.Time) {
 		isCutOff:               r.cutOff.isActive,
 		isCutEnding:            r.cutOff.isEnding(),
 		isIsolated:             true,
+		fullParents:            r.listFullParents(),
+		isFaultShared:          r.witnesses.isFaultShared,
 		isCongested:            r.recovery.isCongested,
 		isBehindShortage:       r.observed.Subscribers&link.ConditionShortage != 0,
 		areSubscribersUnsteady: r.observed.Subscribers&link.ConditionUnsteady != 0,
@@ -53,7 +57,7 @@ func (r *Router) publishState(now time.Time) {
 		shedStreams:            r.shedStreams,
 	}
 	for shard, nodes := range r.origins {
-		if !slices.ContainsFunc(nodes[:], r.isNodeHealthy) {
+		if !slices.ContainsFunc(nodes[:], r.isNodeReachable) {
 			next.unreachableShards |= 1 << shard
 		}
 	}
@@ -78,6 +82,9 @@ func (r *Router) publishState(now time.Time) {
 	if r.observed.IsIngestLate {
 		next.conditions |= link.ConditionIngestLate
 	}
+	if r.observed.IsFull {
+		next.conditions |= link.ConditionFull
+	}
 	if previous := r.state.Swap(&next); (previous.conditions^next.conditions)&link.ConditionShortage != 0 {
 		r.logger.Warn("upstream shortage changed", "is_short", r.recovery.isShort(now))
 	}
@@ -91,6 +98,12 @@ func (r *Router) GetConditions() link.Conditions { return r.state.Load().conditi
 
 // IsIsolated reports whether no parent and no origin is reachable.
 func (r *Router) IsIsolated() bool { return r.state.Load().isIsolated }
+
+// IsIsolatedAlone reports whether IsIsolated holds, and the other relays are not known to do as badly.
+func (r *Router) IsIsolatedAlone() bool {
+	current := r.state.Load()
+	return current.isIsolated && !current.isFaultShared
+}
 
 // ListUnhealthySources returns the IDs of the nodes that this relay pulls from, or stands ready to, and does not hear.
 func (r *Router) ListUnhealthySources() []string { return r.state.Load().unhealthyIDs }

@@ -37,8 +37,9 @@ func (r *Router) rankWitnesses(view *topology.View) (nodes []*topology.Node) {
 
 // witnesses is a relay's evidence about its peers, for as long as it is unsteady.
 type witnesses struct {
-	ranked    []*topology.Node // as of startedAt
-	startedAt time.Time        // zero while the relay is steady
+	ranked        []*topology.Node // as of startedAt
+	startedAt     time.Time        // zero while the relay is steady
+	isFaultShared bool             // the latest result of Router.isFaultShared
 }
 
 // isFaultShared reports whether the other relays are known to do no better than this one, so that moving a viewer
@@ -68,5 +69,6 @@ func (r *Router) isFaultShared(now time.Time) bool {
 			isAnySteady = true
 		}
 	}
-	return 2*unsteadyCount > count && !isAnySteady
+	w.isFaultShared = 2*unsteadyCount > count && !isAnySteady
+	return w.isFaultShared
 }

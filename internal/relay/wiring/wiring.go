@@ -5,6 +5,7 @@ package wiring
 import (
 	"log/slog"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -78,6 +79,8 @@ type Relay struct {
 	HLS       *hls.Server
 
 	options Options
+	// directoryMutex keeps a view from before a notice of the seal from being applied after it.
+	directoryMutex sync.Mutex
 }
 
 // New connects the cores. Its caller then calls ApplyDirectory after each change of the directory's state, and Tick
@@ -96,7 +99,7 @@ func New(o Options) *Relay {
 		HandleLost: func(streams []string) { r.Edge.HandOffStreams(streams) },
 		HandleShed: func(streams []string) { r.Edge.DisplaceStreams(streams) },
 	})
-	r.Upstream.HandleNotice = o.Directory.HandleNotice
+	r.Upstream.HandleNotice = r.handleNotice
 	r.Parent = live.NewServer(r.Upstream.Table, r.Control.GetParentOptions())
 	r.Gateway = o.StartGateway(forwarding.Options{
 		Keys: o.Keys, Capacity: control.GatewayCapacity{Admission: r.Admission, Now: o.Now}, Upstream: r.Upstream,
@@ -129,8 +132,24 @@ func New(o Options) *Relay {
 
 // ApplyDirectory passes the agent's present state to the control core.
 func (r *Relay) ApplyDirectory() {
+	r.directoryMutex.Lock()
+	defer r.directoryMutex.Unlock()
 	directory := r.options.Directory
 	r.Control.ApplyDirectory(r.options.Now(), directory.GetView(), directory.GetLoads(), directory.IsActivated())
+}
+
+// handleNotice stops admissions at once if notice seals the relay: the link's next frame can let a viewer in.
+func (r *Relay) handleNotice(notice wire.AccessNotice) {
+	directory := r.options.Directory
+	if directory.HandleNotice(notice); !notice.IsSealed {
+		return
+	}
+	r.directoryMutex.Lock()
+	defer r.directoryMutex.Unlock()
+	view := directory.GetView()
+	if view != nil && control.GetOwnState(view, &r.options.Self, directory.IsActivated()) != topology.StateActive {
+		r.Admission.SetAccepting(false)
+	}
 }
 
 // Tick adds the workers' evidence to observed, which holds the driver's own measurements, and runs the control core.

@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """SL2: a show whose broadcaster waits at an edge through a cut of the site gets no stream.ended.
 
-Trigger: the edge is cut off from every other node for 40 s. With CONTROL=1 the cut lasts 10 s."""
+Trigger: the edge is cut off from every other node for CUT_SECONDS, by default 40. With CONTROL=1 the cut lasts 10 s."""
 
+import os
 import subprocess
 import time
 
@@ -28,7 +29,7 @@ table = f"table inet faults {{ chain output {{ type filter hook output priority 
 subprocess.run(["nft", "-f", "-"], check=True, text=True, input=table)
 time.sleep(5)  # the edge's report of streams has the broadcaster
 subprocess.run(["nft", "add rule inet faults output ct mark 1 drop"], check=True)
-time.sleep(10 if IS_CONTROL else 40)
+time.sleep(10 if IS_CONTROL else int(os.environ.get("CUT_SECONDS", "40")))
 unblock_connections()
 wait_until(lambda: receiver.list_events("shop")[-1][0] in ("recovered", "started"), "return of the input")
 events = [event[0] for event in receiver.list_events("shop")]

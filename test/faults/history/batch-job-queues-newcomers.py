@@ -2,10 +2,12 @@
 """B4, B10: newcomers are queued only under overload. A process at nice 19 takes no CPU time that a relay needs.
 
 Six edges share one core, and viewers are added until the relays use 42% of it. Then 20 more viewers and a seller join.
-Trigger: a busy loop at nice 19 starts on that core before them. CONTROL=1 leaves it out. The case needs two cores."""
+Trigger: a busy loop at nice 19 starts on that core before them. CONTROL=1 leaves it out. The case needs two cores.
+TRIGGER=cgroup runs the loop in a cgroup of the lowest weight instead."""
 
 import atexit
 import os
+import pathlib
 import select
 import socket
 import subprocess
@@ -46,6 +48,21 @@ def get_idle_time() -> float:
     with open("/proc/stat") as stat:
         fields = next(line for line in stat if line.startswith(f"cpu{relay_core} ")).split()
     return int(fields[4]) / os.sysconf("SC_CLK_TCK")
+
+
+def start_batch_job() -> None:
+    has_cgroup = os.environ.get("TRIGGER") == "cgroup"
+    niceness = "0" if has_cgroup else "19"
+    batch_job = subprocess.Popen(["taskset", "-c", str(relay_core), "nice", "-n", niceness, sys.executable, "-c", "while True: pass"])
+    if has_cgroup:
+        is_version1 = os.path.exists("/sys/fs/cgroup/cpu/cpu.shares")
+        directory = pathlib.Path("/sys/fs/cgroup", "cpu" if is_version1 else "", f"vokalo-batch-{os.getpid()}")
+        directory.mkdir()
+        atexit.register(directory.rmdir)
+    atexit.register(lambda: (batch_job.kill(), batch_job.wait()))
+    if has_cgroup:
+        (directory / ("cpu.shares" if is_version1 else "cpu.weight")).write_text("2")
+        (directory / "cgroup.procs").write_text(str(batch_job.pid))
 
 
 def measure_usage(duration: float) -> float:
@@ -89,8 +106,7 @@ while True:
     added_count = max(10, min(300, int(len(connections) * (TARGET_USAGE / usage - 1))))
 time.sleep(4)
 if not IS_CONTROL:
-    batch_job = subprocess.Popen(["taskset", "-c", str(relay_core), "nice", "-n", "19", sys.executable, "-c", "while True: pass"])
-    atexit.register(batch_job.kill)
+    start_batch_job()
 measure_usage(4)
 newcomers = [ResumingViewer(addresses, "sale", pin=1) for _ in range(20)]
 seller = QueuedSeller(addresses[0], "other", (LOW,))

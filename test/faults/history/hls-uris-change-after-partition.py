@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """HL2: a listed URI never changes.
 
-One HLS player reloads its playlist at an edge. Trigger: that edge is cut off from everyone for 6 s, which is less than the player's
+One HLS player reloads its playlist at an edge. Trigger: that edge is cut off from everyone for 6 s (CUT_DURATION), which is less than the player's
 timeout, so the player stays on its pathway. CONTROL=1 leaves the network intact, and pauses the player for 6 s."""
 
 import os
@@ -14,7 +14,7 @@ import urllib.request
 import harness
 from audience import start_relay
 
-EDGE_GROUP_ID, CUT_DURATION = 101, 6
+EDGE_GROUP_ID, CUT_DURATION = 101, int(os.environ.get("CUT_DURATION", "6"))
 
 
 def fetch_resource(url: str) -> bytes:

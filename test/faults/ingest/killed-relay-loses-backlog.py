@@ -1,13 +1,16 @@
 #!/usr/bin/env python3
 """An RTMP encoder sends its last 3 s while both halls are down, and its relay is killed and restarted before they return.
 
-CONTROL=1 leaves the relay running. The case passes if the last picture is stored.
+With TRIGGER=disk the relay also loses its data directory. CONTROL=1 leaves the relay running. The case passes if the last picture is stored.
 """
 
+import os
+import shutil
 import time
 
 from ingest_harness import (
     IS_CONTROL,
+    ROOT,
     deploy_cluster,
     encode_media,
     export_segments,
@@ -33,6 +36,8 @@ client.stop_publishing()
 time.sleep(0.5)
 if not IS_CONTROL:
     kill_node("central-0")
+    if os.environ.get("TRIGGER") == "disk":
+        shutil.rmtree(f"{ROOT}/central-0")
     node_ids.append("central-0")
 for node_id in node_ids:
     start_node(node_id)

@@ -1,11 +1,13 @@
 #!/usr/bin/env python3
 """A deletion must stay in force when upgraded origins are rolled back to 5e76e0c (RELEASED_BINARY) and upgraded again (OP6, ST10, ST12).
 
-10,050 later deletions make the directory prune it before the rollback. With CONTROL=1 the origins restart without a rollback.
+10,050 later deletions make replicas of 547cd82 (PREVIOUS_BINARY) prune it, which are upgraded before the rollback.
+With CONTROL=1 the origins restart without a rollback.
 Usage: origin-rollback-forgets-deletions.py PATH/TO/vokalo. Exits 1 if the bug is present, 0 if not, 2 if it could not run."""
 
 import concurrent.futures
 import json
+import os
 import shutil
 import time
 
@@ -57,10 +59,13 @@ admin_token, publish_token = get_output("token", "admin"), get_output("token", "
 start_publisher("shop", "--clip", "--duration", "3s").wait_for_exit()
 take_snapshot("origin-a0", f"{ROOT}/backup")
 origin_ids = list_origins()
-install_release([*REPLICAS, *origin_ids], BINARY)
+install_release([*REPLICAS], os.path.abspath(os.environ["PREVIOUS_BINARY"]))
+install_release(origin_ids, BINARY)
 run_command("stream", "delete-recordings", "shop", "--yes")
 with concurrent.futures.ThreadPoolExecutor(300) as pool:
     list(pool.map(delete_other_stream, range(10_050)))
+wait_until(lambda: run_command("stream", "deletion", "shop", check=False).returncode, "pruning of the first deletion")
+install_release([*REPLICAS], BINARY)
 time.sleep(3)
 log("rolling back")
 install_release(origin_ids[::-1], BINARY if IS_CONTROL else RELEASED_BINARY)

@@ -3,14 +3,17 @@
 
 Long after the revocation, the surviving hall is restored from a backup that predates it, and the directory's leader dies as that hall
 starts. With CONTROL=1 the backup follows the revocation. No node is partitioned.
+With FAULT=outage every replica dies, and the hall is observed for 14 s.
 Usage: restored-hall-trusts-revoked-origin.py PATH/TO/vokalo. Exits 1 if the bug is present, 0 if not, 2 if it could not run."""
 
+import os
 import shutil
 import signal
 import time
 
 from operator_harness import (
     IS_CONTROL,
+    REPLICAS,
     ROOT,
     clients,
     define_origin,
@@ -31,6 +34,7 @@ from operator_harness import (
     wait_until_healthy,
 )
 
+IS_OUTAGE = os.environ.get("FAULT") == "outage"
 deploy_cluster()
 publisher = start_publisher("shop", "--clip")
 wait_until(lambda: len(list_acks(publisher)) > 2, "acks")
@@ -48,9 +52,10 @@ recorded_acks = list_acks(start_publisher("private", "--clip", "--duration", "3s
 leader_id = get_status()["leader"]
 stop_node("origin-a0", erase_disk=True)
 shutil.copytree(f"{ROOT}/backup", get_data_directory("origin-a0"))
-stop_node(leader_id, signal.SIGKILL)
+for node_id in REPLICAS if IS_OUTAGE else [leader_id]:
+    stop_node(node_id, signal.SIGKILL)
 start_node("origin-a0")
-faults, deadline = [], time.monotonic() + 8
+faults, deadline = [], time.monotonic() + (14 if IS_OUTAGE else 8)
 while time.monotonic() < deadline and not faults:
     time.sleep(0.3)
     present, ranges = export_epoch("origin-a0", "private", 1)

@@ -1,7 +1,6 @@
 package forwarding
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -31,15 +30,15 @@ const (
 func (s *Shard) limitCatchUp(isShared bool) {
 	type rankedSession struct {
 		*Session
-		priority float64
+		rank live.Rank
 	}
 	var ranked []rankedSession
 	for _, session := range s.appendSessions(nil) {
 		session.mutex.Lock()
-		ranked = append(ranked, rankedSession{session, live.ComputePriority(session.audience, session.cost)})
+		ranked = append(ranked, rankedSession{session, live.Rank{Audience: session.audience, Rate: session.cost}})
 		session.mutex.Unlock()
 	}
-	slices.SortStableFunc(ranked, func(a, b rankedSession) int { return cmp.Compare(b.priority, a.priority) })
+	slices.SortStableFunc(ranked, func(a, b rankedSession) int { return live.CompareRanks(a.rank, b.rank) })
 	allowance, backlogLateness := s.getCatchUpLimits()
 	for _, session := range ranked {
 		session.mutex.Lock()

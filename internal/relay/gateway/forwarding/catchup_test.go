@@ -30,3 +30,11 @@ func TestAgeIncludesABoundedStallButNoJitter(t *testing.T) {
 		}
 	}
 }
+
+func TestMostWatchedStreamCatchesUpAtAnyBitrate(t *testing.T) {
+	small, popular := &Session{audience: 2, cost: 1e4}, &Session{audience: 64, cost: 1e6}
+	shard := &Shard{sessions: []*Session{small, popular}}
+	if shard.limitCatchUp(true); popular.backlogLateness != 0 || small.backlogLateness == 0 {
+		t.Errorf("backlogLateness is %v for 64 viewers and %v for 2, expected a limit only for 2", popular.backlogLateness, small.backlogLateness)
+	}
+}

@@ -31,7 +31,7 @@ const maxSessionsPerStream = 8
 // and need not be called after timeout.
 type Directory interface {
 	GetView() *topology.View
-	OpenBroadcast(stream, token string, timeout time.Duration, done func(grant string, err error))
+	OpenBroadcast(stream, token, previousGrant string, timeout time.Duration, done func(grant string, err error))
 	RenewGrant(grant string, timeout time.Duration, done func(grant string, err error))
 }
 
@@ -79,6 +79,7 @@ type Gateway struct {
 	directoryFailedAt atomic.Pointer[time.Time]
 	originQueue       queueEstimate
 	waiting           waitingStreams
+	recentEnds        recentEndLog
 	reportedEpochs    atomic.Pointer[map[string]uint32] // listCueEpochs of the latest AddIngests
 	input             inputState
 

@@ -89,6 +89,9 @@ func (s *Session) HandleFrame(now time.Time, frame wire.Frame) (isEnded bool) {
 		err = cmp.Or(s.receiver.handlePendingLocked(frame, now), s.receiver.chargeOverhead(now, len(frame.Body)))
 	case wire.TypeIngestEnd:
 		s.closeReason = closeFinished
+		if s.broadcast.Format == segment.FormatFMP4 && !s.isBackfill {
+			s.shard.gateway.recentEnds.addEnd(recordedEnd{s.stream, s.broadcast.Epoch, now})
+		}
 		return true
 	default:
 		err = s.receiver.chargeOverhead(now, len(frame.Body))

@@ -60,14 +60,15 @@ type Exchange struct {
 	answer         atomic.Pointer[directoryAnswer]
 	session        *Session // in phaseOpening
 
-	receivedAt  time.Time
-	addedShard  int // see auth.Grant
-	shardIndex  int
-	isResume    bool
-	previousTag uint16 // see Request.PreviousTag
-	hasHeadroom bool   // the grant limits the bitrates
-	waited      time.Duration
-	early       time.Duration
+	receivedAt       time.Time
+	addedShard       int // see auth.Grant
+	shardIndex       int
+	isResume         bool
+	previousTag      uint16 // see Request.PreviousTag
+	hasHeadroom      bool   // the grant limits the bitrates
+	isTokenUnchecked bool   // it has expired, so the directory decides by the previous grant
+	waited           time.Duration
+	early            time.Duration
 }
 
 // NewExchange returns the state of a request, whose Token must be set. The driver calls Poll at once. wake must not
@@ -158,7 +159,7 @@ func (e *Exchange) start(now time.Time) *Response {
 		}
 		// This commits the stream's next epoch. The grant fences nobody until it is attached.
 		e.setPhase(now, phaseGranting)
-		g.environment.Directory.OpenBroadcast(request.Stream, request.Token, grantTimeout, e.setDirectoryAnswer)
+		g.environment.Directory.OpenBroadcast(request.Stream, request.Token, request.PreviousGrant, grantTimeout, e.setDirectoryAnswer)
 		return nil
 	}
 	if refusal := checkTermination(view, request.Stream, request.Broadcast.Epoch, request.IsBackfill); refusal != nil {
@@ -181,8 +182,12 @@ func (e *Exchange) finishGrant(now time.Time, answer *directoryAnswer) *Response
 		grant, err = g.options.Keys.VerifyGrant(answer.grant)
 	}
 	switch {
+	case errors.Is(err, topology.ErrRevoked) && e.isTokenUnchecked:
+		return e.refuse(reasonCredentials, &wire.Refusal{Code: wire.CodeUnauthorized, Message: "the publish token has expired, and is revoked or its broadcast is no longer on air"})
 	case errors.Is(err, topology.ErrRevoked):
 		return e.refuse(reasonCredentials, &wire.Refusal{Code: wire.CodeUnauthorized, Message: topology.ErrRevoked.Error()})
+	case err != nil && e.isTokenUnchecked: // the directory may be waiting for the origins' reports of this stream alone
+		return e.refuseAsUnavailable(errNoDirectory)
 	case err != nil:
 		if !isRecent(now, g.directoryFailedAt.Swap(&now), directoryFailureCacheTime) {
 			g.options.Logger.Warn("no grant from the directory", "stream", e.request.Stream, "error", err)

@@ -67,6 +67,7 @@ type Session struct {
 	chunks          chunkLog
 	failure         *wire.Refusal // ends the session
 	closeReason     CloseReason   // "" while the session runs
+	end             *pendingEnd   // nil until Close has followed an end record
 	handoff         *wire.Handoff // not yet sent
 	handoffAt       time.Time
 	handoffReason   wire.HandoffReason // of the latest
@@ -263,8 +264,11 @@ type Output struct {
 	HasError bool
 }
 
-// Poll appends to buffer the records that are due, always with a status. Calls must not overlap.
+// Poll appends to buffer the records that are due, with a status until the end record. Calls must not overlap.
 func (s *Session) Poll(now time.Time, buffer []byte) Output {
+	if output, hasEnded := s.pollEnd(now, buffer); hasEnded {
+		return output
+	}
 	g := s.shard.gateway
 	hasStaleTicket := s.refreshAt.Add(-sessionRefreshInterval).Before(g.options.Keys.TicketClock.GetAdjustmentTime())
 	if hasStaleTicket || !now.Before(s.refreshAt) {
@@ -309,6 +313,7 @@ func (s *Session) Poll(now time.Time, buffer []byte) Output {
 }
 
 // Close detaches the session from the halls and releases its capacity. It must be called exactly once.
+// After an end record, Poll may go on, and then ends once a hall has that end.
 func (s *Session) Close(reason CloseReason) {
 	s.mutex.Lock()
 	if s.failure != nil {
@@ -318,7 +323,11 @@ func (s *Session) Close(reason CloseReason) {
 	s.mutex.Unlock()
 	s.recordClosing(reason)
 	s.shard.gateway.metrics.closes.WithLabelValues(string(reason)).Inc()
+	links := s.listLinks()
 	s.shard.gateway.finishSession(s, reason == closeFinished)
+	if reason == closeFinished {
+		s.awaitEndConfirmation(links)
+	}
 }
 
 // takeStatusLocked sends the queries that are due, and returns the next status for the broadcaster.

@@ -57,6 +57,7 @@ func (g *Gateway) makeSessionRecord(s *Session, now time.Time) wire.IngestSessio
 // authenticate checks the request's grant, ticket and token. A resume ticket replaces the token, which may have expired meanwhile.
 func (e *Exchange) authenticate() error {
 	keys, request := e.gateway.options.Keys, &e.request
+	var extension auth.TokenExtension
 	if request.Grant != "" {
 		grantTicket, _, _ := strings.Cut(request.Ticket, ticketSeparator)
 		ticket, err := keys.VerifyTicket(grantTicket, getResumeSubject(request.Stream, request.Grant, request.Broadcast), e.receivedAt)
@@ -78,6 +79,7 @@ func (e *Exchange) authenticate() error {
 			return fmt.Errorf("the grant is for stream %q, not %q", grant.Stream, request.Stream)
 		}
 		request.Broadcast.Epoch, e.addedShard, e.hasHeadroom = grant.Epoch, grant.AddedShard, grant.Headroom != auth.Headroom{}
+		extension = grant.TokenExtension
 	}
 	if request.Grant != "" && request.Ladder.Continues >= request.Broadcast.Epoch {
 		return fmt.Errorf("the grant has epoch %d, and cannot continue epoch %d", request.Broadcast.Epoch, request.Ladder.Continues)
@@ -87,6 +89,16 @@ func (e *Exchange) authenticate() error {
 		e.waited, e.early = ticket.GetQueueTimes(e.receivedAt)
 	}
 	right, err := keys.VerifyPublishToken(request.Token, request.Stream)
+	switch {
+	case err == nil || !auth.IsPublishTokenExpired(request.Token):
+	case extension.ExtendedUntil > keys.GetTokenTime(e.receivedAt).Unix():
+		right.Bitrate, err = extension.TokenBitrate, nil
+	case request.Grant == "" && request.PreviousGrant != "":
+		previous, grantErr := keys.VerifyGrant(request.PreviousGrant)
+		if e.isTokenUnchecked = grantErr == nil && previous.Stream == request.Stream; e.isTokenUnchecked {
+			return nil
+		}
+	}
 	for _, rendition := range request.Broadcast.Renditions {
 		if right.Bitrate > 0 && rendition.Bitrate > right.Bitrate {
 			return fmt.Errorf("rendition %q declares %d bit/s, but the publish token permits %d", rendition.Name, rendition.Bitrate, right.Bitrate)

@@ -1,0 +1,57 @@
+package directory
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/directory/protocol"
+	"github.com/vokalo-live/vokalo/internal/directory/state"
+	"github.com/vokalo-live/vokalo/internal/topology"
+)
+
+// tokenExtension outlasts a reopening's wait in the queue.
+const tokenExtension = 10 * time.Minute
+
+// authorizeOpen returns the issue time of the request's token. That token's expiry does not apply to the broadcaster
+// that is on air, which needs an epoch for each change of its renditions.
+func (t *term) authorizeOpen(peer auth.Identity, request *protocol.OpenRequest) (issuedAt int64, extension auth.TokenExtension, err error) {
+	if request.PreviousGrant != "" {
+		right, tokenErr := t.keys.VerifyExpiredPublishToken(request.Token, request.Stream)
+		if tokenErr != nil {
+			err = errors.Join(topology.ErrRevoked, tokenErr)
+		} else if err = t.checkOnAir(request); err == nil {
+			extendedUntil := t.keys.GetTokenTime(time.Now()).Add(tokenExtension).Unix()
+			return right.IssuedAt.Unix(), auth.TokenExtension{ExtendedUntil: extendedUntil, TokenBitrate: right.Bitrate}, nil
+		}
+		if auth.IsPublishTokenExpired(request.Token) {
+			return 0, extension, err
+		}
+	}
+	issuedAt, err = t.findIssueTime(peer, request)
+	return issuedAt, extension, err
+}
+
+// checkOnAir returns nil if the origins report the epoch of request.PreviousGrant, and state.ErrUnavailable if they may yet.
+// They report none after a restart, or once a reopening has waited for timing.BroadcastGrace. The open show is then taken
+// to be the caller's, if the stream has had no later grant.
+func (t *term) checkOnAir(request *protocol.OpenRequest) error {
+	previous, err := t.keys.VerifyGrant(request.PreviousGrant)
+	if err != nil || previous.Stream != request.Stream {
+		return errors.Join(topology.ErrRevoked, err)
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	reportedEpoch := t.tracker.GetStreamTotals()[request.Stream].GetEpoch()
+	show, isShowOpen := t.state.Shows[request.Stream]
+	switch {
+	case previous.Epoch < max(reportedEpoch, show.Epoch, t.state.GetGrantedShow(request.Stream), t.state.Terminated[request.Stream].Epoch+1):
+	case previous.Epoch == reportedEpoch,
+		reportedEpoch == 0 && isShowOpen && previous.Epoch == t.state.Streams[request.Stream].Epoch:
+		return nil
+	case isShowOpen:
+		return fmt.Errorf("%w: no origin reports epoch %d of stream %q yet", state.ErrUnavailable, previous.Epoch, request.Stream)
+	}
+	return fmt.Errorf("%w: the token has expired, and epoch %d of stream %q is not on air", topology.ErrRevoked, previous.Epoch, request.Stream)
+}

@@ -1,0 +1,96 @@
+package directory_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/directory/admin"
+	"github.com/vokalo-live/vokalo/internal/topology"
+)
+
+func TestOnlyTheBroadcasterOnAirReopensWithAnExpiredToken(t *testing.T) {
+	cluster, relay := startShop(t)
+	signingKeys, err := auth.LoadSigningKeys(cluster.keyRoot)
+	requireNoError(t, err)
+	issuedAt := time.Now().Add(-2 * time.Hour)
+	right := auth.PublishRight{IssuedAt: issuedAt, ExpiresAt: issuedAt.Add(time.Hour), Bitrate: 700_000}
+	jwt, jwtErr := signingKeys.SignPublishJWT("shop", right)
+	compact, compactErr := signingKeys.SignCompactToken("shop", right)
+	otherToken, otherErr := signingKeys.SignCompactToken("other", right)
+	requireNoError(t, errors.Join(jwtErr, compactErr, otherErr))
+	openBroadcast := func(stream string) string {
+		grant, err := relay.OpenBroadcast(t.Context(), stream, relay.publishToken)
+		requireNoError(t, err)
+		return grant
+	}
+	requireRefusal := func(name, token, previousGrant string) {
+		t.Helper()
+		if _, err := relay.ReopenBroadcast(t.Context(), "shop", token, previousGrant); !errors.Is(err, topology.ErrRevoked) {
+			t.Errorf("%s: error is %v, expected ErrRevoked", name, err)
+		}
+	}
+	superseded, onAir := openBroadcast("shop"), openBroadcast("shop")
+	requireRefusal("no show", jwt, onAir)
+	origin := cluster.startOrigin("a", 0)
+	origin.report.Store(&topology.Report{Streams: []topology.StreamReport{{Stream: "shop", Epoch: 3}}})
+	waitUntil(t, "the stream is live", func() bool { stream, _ := cluster.admin.GetStream(t.Context(), "shop"); return stream.Open })
+	for _, token := range []string{jwt, compact} {
+		encoded, err := relay.ReopenBroadcast(t.Context(), "shop", token, onAir)
+		requireNoError(t, err)
+		grant, err := cluster.loadKeys(topology.RoleDirectory).VerifyGrant(encoded)
+		if err != nil || grant.ExtendedUntil <= time.Now().Unix() || grant.TokenBitrate != right.Bitrate {
+			t.Errorf("got grant %+v and error %v, expected an extension with bitrate %d", grant, err, right.Bitrate)
+		}
+	}
+	cluster.interruptShow(origin, 3)
+	requireRefusal("superseded epoch, without a report", jwt, superseded)
+	shortContext, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	if _, err := relay.ReopenBroadcast(shortContext, "shop", jwt, onAir); err == nil {
+		t.Error("without a report, a token that is older than the latest got a grant")
+	}
+	requireRefusal("no previous grant", jwt, "")
+	requireRefusal("superseded epoch", jwt, superseded)
+	requireRefusal("another stream's grant", jwt, openBroadcast("other"))
+	requireRefusal("another stream's token", otherToken, onAir)
+	_, err = cluster.admin.EndStream(t.Context(), "shop", false)
+	requireNoError(t, err)
+	requireRefusal("ended by an operator", jwt, onAir)
+}
+
+func TestOpenShowReopensWithAnExpiredTokenWhileNoOriginReportsIt(t *testing.T) {
+	cluster, relay := startShop(t)
+	signingKeys, err := auth.LoadSigningKeys(cluster.keyRoot)
+	requireNoError(t, err)
+	right := auth.PeekPublishRight(relay.publishToken)
+	right.ExpiresAt = time.Now().Add(-time.Hour)
+	expiredToken, err := signingKeys.SignCompactToken("shop", right)
+	requireNoError(t, err)
+	previousGrant, err := relay.OpenBroadcast(t.Context(), "shop", relay.publishToken)
+	requireNoError(t, err)
+	cluster.interruptShow(cluster.startOrigin("a", 0), 2)
+	_, err = relay.ReopenBroadcast(t.Context(), "shop", expiredToken, previousGrant)
+	requireNoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	if _, err := relay.ReopenBroadcast(ctx, "shop", expiredToken, previousGrant); err == nil {
+		t.Error("without a report, an epoch that a later grant may have superseded got another")
+	}
+}
+
+// interruptShow returns once the stream "shop" has an open show of epoch, which no origin reports.
+func (c *testCluster) interruptShow(origin *testNode, epoch uint32) {
+	getState := func() string { stream, _ := c.admin.GetStream(c.t.Context(), "shop"); return stream.State }
+	waitUntil(c.t, "the show is interrupted", func() bool {
+		origin.report.Store(&topology.Report{Streams: []topology.StreamReport{{Stream: "shop", Epoch: epoch}}})
+		waitUntil(c.t, "the stream is live", func() bool { return getState() == admin.StreamLive })
+		time.Sleep(time.Second) // the leader opens the show
+		origin.report.Store(&topology.Report{})
+		waitUntil(c.t, "the stream is not live", func() bool { return getState() != admin.StreamLive })
+		time.Sleep(time.Second) // and marks it
+		return getState() == admin.StreamInterrupted
+	})
+}

@@ -1,0 +1,64 @@
+package media
+
+import (
+	"slices"
+	"time"
+)
+
+// Repeated pictures are the packager's own, so it keeps them within each rendition's bitrate.
+const (
+	// burstDuration is wire.IngestBurst.
+	burstDuration = 2 * time.Second
+	// MaxBurstCount bursts, and the encoder's own, stay within what the origins show.
+	MaxBurstCount = 2
+	// videoShare of the bitrate is taken to be free while video has stopped.
+	videoShare = 0.75
+)
+
+// findRenditionIndex returns the index of the video track t in the layout, or -1.
+func (p *Packager) findRenditionIndex(t *track) int {
+	if p.layout == nil {
+		return -1
+	}
+	return slices.IndexFunc(p.layout.tracks, func(tracks []*track) bool { return tracks[0] == t })
+}
+
+// getBurstSize returns GetBurstSize of the rendition of t, or 0 if there is none.
+func (p *Packager) getBurstSize(t *track) float64 {
+	if index := p.findRenditionIndex(t); index >= 0 && p.GetBurstSize != nil {
+		return float64(p.GetBurstSize(index))
+	}
+	return 0
+}
+
+// chargeChunk updates track.excessSize.
+func (p *Packager) chargeChunk(chunk *Chunk) {
+	for index, tracks := range p.layout.tracks {
+		t, burstSize := tracks[0], p.getBurstSize(tracks[0])
+		excessSize := t.excessSize + float64(len(chunk.Parts[index])) - burstSize*chunk.Duration.Seconds()/burstDuration.Seconds()
+		if t.excessSize = max(excessSize, 0); burstSize > 0 { // an encoder that exceeds its bitrate gets a higher one
+			t.excessSize = min(t.excessSize, (MaxBurstCount+1)*burstSize)
+		} else {
+			t.excessSize = 0
+		}
+	}
+}
+
+// sumExcessSize returns excessSize with the queued pictures.
+func (t *track) sumExcessSize() float64 {
+	size := t.excessSize
+	for index := range t.queue {
+		size += float64(len(t.queue[index].Data))
+	}
+	return size
+}
+
+// findKeyframeTime returns the decode time from which a repeat of t.keyframe stays within one burst.
+func (p *Packager) findKeyframeTime(t *track) time.Duration {
+	burstSize := p.getBurstSize(t)
+	if burstSize == 0 {
+		return p.planner.start
+	}
+	overflowSize := max(t.sumExcessSize()+min(float64(len(t.keyframe.Data)), burstSize)-burstSize, 0)
+	return p.planner.start + time.Duration(overflowSize/(videoShare*burstSize)*float64(burstDuration)).Truncate(time.Microsecond)
+}

@@ -1,0 +1,87 @@
+package encoder
+
+import (
+	"cmp"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/media"
+	"github.com/vokalo-live/vokalo/internal/media/clip"
+)
+
+// newStillPictureRun returns an RTMP input with a still picture late in a group. The pictures of that group, and the
+// first after the still picture, have groupSize and returningSize more bytes in all.
+func newStillPictureRun(bitrate uint64, groupSize, returningSize int) *testRun {
+	const groupStart, stillStart, stillLength = 4 * time.Second, 4900 * time.Millisecond, 2700 * time.Millisecond
+	run := &testRun{options: Options{Bitrates: []uint64{bitrate}, ConfirmsStorage: true}, duration: 12 * time.Second}
+	run.options.IsDirectoryReachable = func() bool { return true }
+	loop, _ := clip.NewLoop()
+	for sample, _ := loop.ReadSample(); sample.DecodeTime < run.duration+time.Second; sample, _ = loop.ReadSample() {
+		if sample.Duration = 0; sample.Config.Kind == media.Video && sample.DecodeTime >= stillStart {
+			sample.DecodeTime, sample.Data, returningSize = sample.DecodeTime+stillLength, slices.Concat(sample.Data, make([]byte, returningSize)), 0
+		} else if sample.Config.Kind == media.Video && sample.DecodeTime >= groupStart {
+			sample.Data = slices.Concat(sample.Data, make([]byte, groupSize/27))
+		}
+		run.samples = append(run.samples, sample)
+	}
+	slices.SortStableFunc(run.samples, func(a, b media.Sample) int { return cmp.Compare(a.DecodeTime, b.DecodeTime) })
+	return run
+}
+
+func TestRepeatedPicturesNeitherRaiseTheDeclarationNorAreLost(t *testing.T) {
+	const bitrate, burstSize = 2_000_000, 500_000
+	for name, test := range map[string]struct{ groupSize, returningSize, expectedEpochCount int }{
+		"small group":                     {0, 0, 1},
+		"the encoder then uses its burst": {burstSize * 7 / 10, burstSize * 9 / 10, 2},
+		"group above the burst":           {burstSize * 12 / 10, 0, 2},
+		"both":                            {burstSize * 13 / 10, burstSize, 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run := newStillPictureRun(bitrate, test.groupSize, test.returningSize)
+			run.requireContinuity(t, test.expectedEpochCount) // a dropped picture is an error
+			for index, epoch := range run.epochs {
+				if actual := epoch.renditions[0].Bitrate; actual != bitrate {
+					t.Errorf("epoch %d declares %d bit/s, expected %d", index, actual, bitrate)
+				}
+			}
+		})
+	}
+}
+
+func TestStillPictureNeedsNoEpochWithoutTheDirectory(t *testing.T) {
+	run := newStillPictureRun(2_000_000, 600_000, 0)
+	run.options.IsDirectoryReachable, run.options.ConfirmsStorage = func() bool { return false }, false
+	run.requireContinuity(t, 1)
+}
+
+func TestRepeatedStillPicturesStayWithinTheBitrate(t *testing.T) {
+	const bitrate, duration = 800_000, 40 * time.Second
+	for _, keyframeSize := range []int{125_000, 170_000} { // of a burst of 200,000 bytes
+		run := &testRun{options: Options{Bitrates: []uint64{bitrate}}, duration: duration}
+		run.options.IsDirectoryReachable = func() bool { return true }
+		loop, _ := clip.NewLoop()
+		for sample, _ := loop.ReadSample(); sample.DecodeTime < 10*duration; sample, _ = loop.ReadSample() {
+			if sample.Duration = 0; sample.Config.Kind == media.Video {
+				if sample.Keyframe {
+					sample.Data = slices.Concat(sample.Data, make([]byte, keyframeSize))
+				}
+				sample.DecodeTime += (sample.DecodeTime + time.Millisecond) / (200 * time.Millisecond) * 1700 * time.Millisecond
+			}
+			run.samples = append(run.samples, sample)
+		}
+		slices.SortStableFunc(run.samples, func(a, b media.Sample) int { return cmp.Compare(a.DecodeTime, b.DecodeTime) })
+		err, size := run.publish(t), 0
+		for _, epoch := range run.epochs {
+			if actual := epoch.renditions[0].Bitrate; actual != bitrate {
+				t.Fatalf("keyframes of %d bytes: an epoch declares %d bit/s, expected %d", keyframeSize, actual, bitrate)
+			}
+			for _, stored := range epoch.segments {
+				size += len(stored.Payload)
+			}
+		}
+		if limit := bitrate / 8 * int((duration+4*time.Second)/time.Second); err != nil || size > limit {
+			t.Errorf("keyframes of %d bytes: got error %v and %d bytes, expected none and at most %d", keyframeSize, err, size, limit)
+		}
+	}
+}
