@@ -35,7 +35,7 @@ func (t *term) authorizeOpen(peer auth.Identity, request *protocol.OpenRequest) 
 
 // checkOnAir returns nil if the origins report the epoch of request.PreviousGrant, and state.ErrUnavailable if they may yet.
 // They report none after a restart, or once a reopening has waited for timing.BroadcastGrace. The open show is then taken
-// to be the caller's, if the stream has had no later grant.
+// to be the caller's, if the stream has had no later grant and no origin stores its end.
 func (t *term) checkOnAir(request *protocol.OpenRequest) error {
 	previous, err := t.keys.VerifyGrant(request.PreviousGrant)
 	if err != nil || previous.Stream != request.Stream {
@@ -45,10 +45,12 @@ func (t *term) checkOnAir(request *protocol.OpenRequest) error {
 	defer t.mutex.Unlock()
 	reportedEpoch := t.tracker.GetStreamTotals()[request.Stream].GetEpoch()
 	show, isShowOpen := t.state.Shows[request.Stream]
+	endedEpoch, isEndPending := t.tracker.FindEndedEpoch(t.state, request.Stream)
+	endedEpoch = max(endedEpoch, t.state.Terminated[request.Stream].Epoch)
 	switch {
-	case previous.Epoch < max(reportedEpoch, show.Epoch, t.state.GetGrantedShow(request.Stream), t.state.Terminated[request.Stream].Epoch+1):
+	case previous.Epoch < max(reportedEpoch, show.Epoch, t.state.GetGrantedShow(request.Stream), endedEpoch+1):
 	case previous.Epoch == reportedEpoch,
-		reportedEpoch == 0 && isShowOpen && previous.Epoch == t.state.Streams[request.Stream].Epoch:
+		reportedEpoch == 0 && isShowOpen && !isEndPending && previous.Epoch == t.state.Streams[request.Stream].Epoch:
 		return nil
 	case isShowOpen:
 		return fmt.Errorf("%w: no origin reports epoch %d of stream %q yet", state.ErrUnavailable, previous.Epoch, request.Stream)

@@ -3,6 +3,7 @@ package directory_test
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -45,7 +46,7 @@ func TestOnlyTheBroadcasterOnAirReopensWithAnExpiredToken(t *testing.T) {
 			t.Errorf("got grant %+v and error %v, expected an extension with bitrate %d", grant, err, right.Bitrate)
 		}
 	}
-	cluster.interruptShow(origin, 3)
+	cluster.interruptShow(origin, 3, topology.Report{})
 	requireRefusal("superseded epoch, without a report", jwt, superseded)
 	shortContext, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 	defer cancel()
@@ -63,15 +64,10 @@ func TestOnlyTheBroadcasterOnAirReopensWithAnExpiredToken(t *testing.T) {
 
 func TestOpenShowReopensWithAnExpiredTokenWhileNoOriginReportsIt(t *testing.T) {
 	cluster, relay := startShop(t)
-	signingKeys, err := auth.LoadSigningKeys(cluster.keyRoot)
-	requireNoError(t, err)
-	right := auth.PeekPublishRight(relay.publishToken)
-	right.ExpiresAt = time.Now().Add(-time.Hour)
-	expiredToken, err := signingKeys.SignCompactToken("shop", right)
-	requireNoError(t, err)
+	expiredToken := cluster.signExpiredToken(relay)
 	previousGrant, err := relay.OpenBroadcast(t.Context(), "shop", relay.publishToken)
 	requireNoError(t, err)
-	cluster.interruptShow(cluster.startOrigin("a", 0), 2)
+	cluster.interruptShow(cluster.startOrigin("a", 0), 2, topology.Report{})
 	_, err = relay.ReopenBroadcast(t.Context(), "shop", expiredToken, previousGrant)
 	requireNoError(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
@@ -81,14 +77,48 @@ func TestOpenShowReopensWithAnExpiredTokenWhileNoOriginReportsIt(t *testing.T) {
 	}
 }
 
+func TestExpiredTokenDoesNotReopenAShowWhoseEndIsStored(t *testing.T) {
+	cluster, relay := startShop(t)
+	expiredToken := cluster.signExpiredToken(relay)
+	previousGrant, err := relay.OpenBroadcast(t.Context(), "shop", relay.publishToken)
+	requireNoError(t, err)
+	origin := cluster.startOrigin("a", 0)
+	cluster.interruptShow(origin, 2, topology.Report{StoredEnds: map[string]uint32{}})
+	waitUntil(t, "the origin is asked for the end", func() bool { return slices.Contains(origin.GetInputlessShows(), "shop") })
+	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	if _, err := relay.ReopenBroadcast(ctx, "shop", expiredToken, previousGrant); err == nil {
+		t.Fatal("the expired token got a grant before the origin had looked up the end")
+	}
+	origin.report.Store(&topology.Report{StoredEnds: map[string]uint32{"shop": 2}})
+	waitUntil(t, "the expired token is refused", func() bool {
+		_, err := relay.ReopenBroadcast(t.Context(), "shop", expiredToken, previousGrant)
+		if err == nil {
+			t.Fatal("the expired token got a grant after the end of its show")
+		}
+		return errors.Is(err, topology.ErrRevoked)
+	})
+}
+
+// signExpiredToken returns relay's publish token with an expiry in the past.
+func (c *testCluster) signExpiredToken(relay *testNode) string {
+	signingKeys, err := auth.LoadSigningKeys(c.keyRoot)
+	requireNoError(c.t, err)
+	right := auth.PeekPublishRight(relay.publishToken)
+	right.ExpiresAt = time.Now().Add(-time.Hour)
+	token, err := signingKeys.SignCompactToken("shop", right)
+	requireNoError(c.t, err)
+	return token
+}
+
 // interruptShow returns once the stream "shop" has an open show of epoch, which no origin reports.
-func (c *testCluster) interruptShow(origin *testNode, epoch uint32) {
+func (c *testCluster) interruptShow(origin *testNode, epoch uint32, finalReport topology.Report) {
 	getState := func() string { stream, _ := c.admin.GetStream(c.t.Context(), "shop"); return stream.State }
 	waitUntil(c.t, "the show is interrupted", func() bool {
 		origin.report.Store(&topology.Report{Streams: []topology.StreamReport{{Stream: "shop", Epoch: epoch}}})
 		waitUntil(c.t, "the stream is live", func() bool { return getState() == admin.StreamLive })
 		time.Sleep(time.Second) // the leader opens the show
-		origin.report.Store(&topology.Report{})
+		origin.report.Store(&finalReport)
 		waitUntil(c.t, "the stream is not live", func() bool { return getState() != admin.StreamLive })
 		time.Sleep(time.Second) // and marks it
 		return getState() == admin.StreamInterrupted

@@ -1,6 +1,8 @@
 package origin_test
 
 import (
+	"fmt"
+	"maps"
 	"slices"
 	"testing"
 
@@ -103,4 +105,17 @@ func TestAdmittedBroadcasterEndsItsShowWithoutAChunk(t *testing.T) {
 	ended.Send(wire.Query{ID: ended.id})
 	ended.Send(wire.Close{ID: ended.id, Ended: true})
 	parent.requireEnd(t, 0)
+}
+
+func TestRestartedHallReportsTheStoredEndsOfOpenShows(t *testing.T) {
+	shard := newShard(t)
+	shard.InputlessShows = []string{"absent", "shop"}
+	records := append(makeBroadcastRecords(1, 3), history.EncodeMarker("shop", 1, history.EndIndex))
+	hall := shard.startHall("a", writeLogFile(t, storetest.NewDisk(), records...))
+	waitForEnds := func(expected map[string]uint32) {
+		waitUntil(t, fmt.Sprint("the stored ends are ", expected), func() bool { return maps.Equal(hall.GetReport(true).StoredEnds, expected) })
+	}
+	waitForEnds(map[string]uint32{"absent": 0, "shop": 1})
+	hall.dialIngest().open("shop", 1, wire.OpenAccepted, setResume).storeSegments(3, 4)
+	waitForEnds(map[string]uint32{"absent": 0, "shop": 0})
 }

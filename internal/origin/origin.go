@@ -48,6 +48,7 @@ const (
 type Directory interface {
 	GetView() *topology.View
 	GetAudiences() map[string]int
+	GetInputlessShows() []string
 	WatchChanges() <-chan struct{}
 }
 
@@ -284,7 +285,7 @@ func (o *Origin) runControlLoop(ctx context.Context) {
 			collector.Update(sample, minHeapGrowth)
 			sample.ElasticTime = o.pacer.GetCPUTime()
 			o.pacer.Update(sample.At, o.hall.Tick(ingest.Observations{
-				Audiences: o.directory.GetAudiences(),
+				Audiences: o.directory.GetAudiences(), InputlessShows: o.directory.GetInputlessShows(),
 				Resources: sample, Disk: o.store.GetActivity(), Subscriptions: load.Subscriptions, EgressRate: load.LeasedRate + load.DirectRate,
 			}))
 			var report topology.Report

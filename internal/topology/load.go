@@ -78,6 +78,9 @@ type Report struct {
 	RecentEnds map[string]RecentEnd `json:"recent_ends,omitempty"`
 	// EndedEpochs accompanies an origin's Streams. It has the highest explicitly ended epoch of each stream that is or lately was on air.
 	EndedEpochs map[string]uint32 `json:"ended_epochs,omitempty"`
+	// StoredEnds accompanies them too. It has that epoch, or 0, of each stream that the directory has asked about and that
+	// the origin has looked up. It is nil up to release 547cd82.
+	StoredEnds map[string]uint32 `json:"stored_ends,omitzero"`
 }
 
 // RecentEnd is a broadcaster's end of Epoch, Age before the report.

@@ -1,11 +1,13 @@
-# A confirmed end is reported as a timeout if both halls restart at once
+# A confirmed end was reported as a timeout if both halls restarted at once
 
 **Found by:** a model testing the fixes of a broadcast's end.
 
 **How it showed:** Viewers had the end, but the webhooks said `input_lost`, and `timeout` 30 s later. It is a race: 3 of 3 runs on 0761ec17, and 1 of 4 later. 547cd82 has it too.
 
-**Cause:** Inferred, not traced: a restarted origin leaves stored ends out of `Report.EndedEpochs` until the stream is opened again.
+**Cause:** An origin reported only the ends in its table of streams. That is empty after a restart, and drops a stream 30 s after its end, so an end during a longer outage of the directory was lost too.
 
-**Fix:** Open, and not attempted yet.
+**Fix:** The leader names each open show without input in its replies to the shard's origins. They read its end marker from the index, and answer in `Report.StoredEnds`. Loading the stream as an open does was rejected: that would also fix what the hall knows of its peer's recent segments, possibly before the peer is connected.
 
-**Tests:** `directory/end-lost-at-restart-of-halls.py`, an expected failure.
+**Cost:** Two optional fields in a heartbeat and its reply, which 547cd82 ignores, and one index lookup for each such show, at most 512 per tick.
+
+**Tests:** `TestRestartedHallReportsTheStoredEndsOfOpenShows`, `TestStoredEndEndsAShowAfterARestartOfTheHalls`, `directory/end-lost-at-restart-of-halls.py`.

@@ -1,4 +1,4 @@
-# An expired token can reopen a show that is off air
+# An expired token could reopen a show that is off air
 
 **Found by:** a model testing the fixes of reopenings.
 
@@ -6,6 +6,8 @@
 
 **Cause:** Since b4ff32f2, `checkOnAir` takes an open show that no origin reports to be the caller's. Each grant restarts the show's timeout, and a new leader has no reports yet.
 
-**Fix:** The periodic requests no longer work, since 73d49196 refuses a reopening after a later grant. The end during an outage is open. b4ff32f2 stays, since without it a reopening in an outage of both halls ended the show and lost its backlog. Only the stream's latest broadcaster can do this, and an operator's end, a revocation and a deletion still stop it.
+**Fix:** The periodic requests no longer work, since 73d49196 refuses a reopening after a later grant. `checkOnAir` now also refuses an epoch that an origin reports as ended. Without a report of the epoch, it waits until each origin of the shard that is alive has [looked up the stored end](end-lost-at-restart-of-halls.md), so the length of the outage does not matter. It does not wait for origins that are down, since a reopening in an outage of both halls would then lose its backlog. An end that only those know of cannot be seen.
 
-**Tests:** `storage/expired-token-reopens-ended-show.py`, an expected failure. With `TRIGGER=grants` it passes.
+**Cost:** With an expired token, a reopening just after a restart of the halls can wait about 3 s longer.
+
+**Tests:** `TestExpiredTokenDoesNotReopenAShowWhoseEndIsStored`, `TestNewLeaderAwaitsTheStoredEndOfEachHall`, `storage/expired-token-reopens-ended-show.py`.

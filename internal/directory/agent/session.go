@@ -25,7 +25,8 @@ const (
 )
 
 // Session decides one process's heartbeats, and holds what their replies say. It performs no I/O and reads no clock.
-// GetView, GetCheckpoint, GetLoads, GetAudiences, NeedsLadder, GetPlayback and IsActivated are safe for concurrent use; the other methods are not.
+// GetView, GetCheckpoint, GetLoads, GetAudiences, GetInputlessShows, NeedsLadder, GetPlayback and IsActivated are safe for
+// concurrent use; the other methods are not.
 type Session struct {
 	description topology.Node
 	bootID      uint64
@@ -41,12 +42,13 @@ type Session struct {
 	exitedBootIDs []uint64
 	holdsAddress  bool
 
-	view          atomic.Pointer[topology.View]
-	loads         atomic.Pointer[topology.Loads]
-	checkpoint    atomic.Pointer[topology.Checkpoint]
-	audiences     atomic.Pointer[map[string]int]
-	ladderStreams atomic.Pointer[[]string]
-	cues          atomic.Pointer[map[string][]cue.Cue]
+	view           atomic.Pointer[topology.View]
+	loads          atomic.Pointer[topology.Loads]
+	checkpoint     atomic.Pointer[topology.Checkpoint]
+	audiences      atomic.Pointer[map[string]int]
+	ladderStreams  atomic.Pointer[[]string]
+	inputlessShows atomic.Pointer[[]string]
+	cues           atomic.Pointer[map[string][]cue.Cue]
 	// isViewSettled is set once the directory has answered with a view or has been found unreachable.
 	isViewSettled atomic.Bool
 	// tokenRevision is the latest revision for which a source has said that playback needs a token.
@@ -69,6 +71,7 @@ func NewSession(description topology.Node, replicaCount int, cachedView *topolog
 	s.view.Store(cachedView)
 	s.audiences.Store(new(map[string]int))
 	s.ladderStreams.Store(new([]string))
+	s.inputlessShows.Store(new([]string))
 	return s
 }
 
@@ -97,6 +100,9 @@ func (s *Session) GetLoads() *topology.Loads { return s.loads.Load() }
 
 // GetAudiences returns the latest protocol.HeartbeatReply.Audiences, which must not be modified.
 func (s *Session) GetAudiences() map[string]int { return *s.audiences.Load() }
+
+// GetInputlessShows returns the latest protocol.HeartbeatReply.InputlessShows, which must not be modified.
+func (s *Session) GetInputlessShows() []string { return *s.inputlessShows.Load() }
 
 // IsActivated reports whether the directory has committed this process's
 // incarnation. Until then, the view's entry for this node describes an earlier process.
@@ -178,6 +184,7 @@ func (s *Session) applyReply(now time.Time, heartbeat *protocol.Heartbeat, reply
 		s.previous.streams = reply.PendingStreams
 	}
 	s.ladderStreams.Store(new(reply.LadderStreams))
+	s.inputlessShows.Store(new(reply.InputlessShows))
 	s.cues.Store(new(reply.Cues))
 	if reply.Activated {
 		s.handover.recordAnswer(heartbeat, reply)

@@ -72,7 +72,7 @@ func (t *Tracker) AnswerHeartbeat(replicated *state.State, role topology.Role, h
 			}
 		}
 		if role == topology.RoleOrigin {
-			reply.Audiences = t.countAudiences(heartbeat.Report.Streams)
+			reply.Audiences, reply.InputlessShows = t.countAudiences(heartbeat.Report.Streams), t.inputlessShows[node.Shard]
 		} else if role == topology.RoleRelay {
 			if heartbeat.Report.Encoders > 0 || heartbeat.Report.CanTranscode {
 				reply.LadderStreams = t.ladderStreams

@@ -91,10 +91,12 @@ func (r *originReports) mergeInputs() map[string]inputReport {
 			input.isCurrent = input.isCurrent || !report.Interrupted && session.liveSince <= r.currentSince
 			inputs[report.Stream] = input
 		}
-		for name, epoch := range session.endedEpochs {
-			input := inputs[name]
-			input.endedEpoch = max(input.endedEpoch, epoch)
-			inputs[name] = input
+		for _, epochs := range []map[string]uint32{session.endedEpochs, session.storedEnds} {
+			for name, epoch := range epochs {
+				input := inputs[name]
+				input.endedEpoch = max(input.endedEpoch, epoch)
+				inputs[name] = input
+			}
 		}
 	}
 	for _, session := range r.sessions {
@@ -149,6 +151,7 @@ func (t *Tracker) PlanShows(
 	}
 	timers := make(map[string]showTimer, len(t.showTimers))
 	update.Adopted = map[string]uint32{}
+	inputlessShows := map[int][]string{}
 	for name, input := range scan.Locking(t.Lock, maps.All(inputs)) {
 		stream, isKnown := replicated.Streams[name]
 		isAdopted := isUpgraded && input.epoch > stream.Epoch
@@ -171,6 +174,8 @@ func (t *Tracker) PlanShows(
 			situation.isLive = situation.isOpen && !isRecoveryInDoubt
 		}
 		if situation.isOpen && !input.isLive {
+			shard := replicated.FindStreamShard(name)
+			inputlessShows[shard] = append(inputlessShows[shard], name)
 			timer := t.showTimers[name]
 			if !situation.isShardHeard || timer.grantedEpoch != stream.Epoch {
 				timer = showTimer{activeAt: now, lostAt: now, grantedEpoch: stream.Epoch}
@@ -193,7 +198,12 @@ func (t *Tracker) PlanShows(
 			update.Changes = append(update.Changes, change)
 		}
 	}
-	t.showTimers = timers
+	for _, names := range inputlessShows {
+		slices.Sort(names)
+	}
+	t.Lock.Lock()
+	t.showTimers, t.inputlessShows = timers, inputlessShows
+	t.Lock.Unlock()
 	slices.SortFunc(update.Changes, func(a, b state.ShowChange) int { return cmp.Compare(a.Stream, b.Stream) })
 	return update
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/directory/leader"
+	"github.com/vokalo-live/vokalo/internal/directory/protocol"
 	"github.com/vokalo-live/vokalo/internal/directory/state"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
@@ -287,4 +288,40 @@ func TestShowOutlastsChangesOfLeaderInACutOfItsGateway(t *testing.T) {
 	changeLeader()
 	f.expectEvents(2 * time.Minute)
 	f.expectEvents(10*time.Second, "stream.ended timeout show=1 epoch=1")
+}
+
+func TestStoredEndEndsAShowAfterARestartOfTheHalls(t *testing.T) {
+	f := startShow(t)
+	f.setInput(0, false, 0)
+	f.expectEvents(time.Second, "stream.unhealthy input_lost show=1 epoch=1")
+	reply, err := f.tracker.AnswerHeartbeat(f.state, topology.RoleOrigin, &protocol.Heartbeat{NodeID: topology.Halls[0], BootID: 1}, f.now)
+	if err != nil || !slices.Equal(reply.InputlessShows, []string{"shop"}) {
+		t.Fatalf("got InputlessShows %q and error %v, expected the open show", reply.InputlessShows, err)
+	}
+	f.reports[0] = &topology.Report{StoredEnds: map[string]uint32{"shop": 1}}
+	f.expectEvents(time.Minute, "stream.ended publisher show=1 epoch=1")
+}
+
+func TestNewLeaderAwaitsTheStoredEndOfEachHall(t *testing.T) {
+	f := startShow(t)
+	f.changeLeader()
+	requireEnd := func(expectedEpoch uint32, isExpectedPending bool) {
+		t.Helper()
+		if epoch, isPending := f.tracker.FindEndedEpoch(f.state, "shop"); epoch != expectedEpoch || isPending != isExpectedPending {
+			t.Fatalf("got epoch %d and isPending %t, expected %d and %t", epoch, isPending, expectedEpoch, isExpectedPending)
+		}
+	}
+	recordReport := func(hallIndex int, report topology.Report) {
+		f.tracker.RecordHeartbeat(f.state.Nodes[topology.Halls[hallIndex]], 0, report, true, f.now)
+	}
+	requireEnd(0, true)
+	recordReport(0, topology.Report{}) // as release 547cd82 does
+	recordReport(1, topology.Report{StoredEnds: map[string]uint32{}})
+	requireEnd(0, true)
+	recordReport(1, topology.Report{StoredEnds: map[string]uint32{"shop": 0}})
+	requireEnd(0, false)
+	recordReport(1, topology.Report{StoredEnds: map[string]uint32{"shop": 1}})
+	requireEnd(1, false)
+	recordReport(0, topology.Report{EndedEpochs: map[string]uint32{"shop": 2}})
+	requireEnd(2, false)
 }

@@ -46,6 +46,7 @@ type Session struct {
 	previousStreams []topology.StreamReport // see protocol.Heartbeat
 	streams         []topology.StreamReport // by ascending name; never modified
 	endedEpochs     map[string]uint32
+	storedEnds      map[string]uint32
 	hasStreams      bool // of this term
 	// inheritedCues are those that an earlier leader had just sent, as of the term's first heartbeat at firstHeardAt.
 	inheritedCues map[string]protocol.CueDigest
@@ -119,6 +120,7 @@ type Tracker struct {
 	cues           CueBoard
 	ladderStreams  []string
 	showTimers     map[string]showTimer // owned by PlanShows
+	inputlessShows map[int][]string     // by shard; replaced by PlanShows
 	eventSaver     eventSaver
 	deltas         deltaCache
 	nextCapacityIn time.Duration
@@ -148,7 +150,7 @@ func (t *Tracker) RecordHeartbeat(node *state.Node, revision uint64, report topo
 	session.recordResumes(&report, now)
 	if hasStreams {
 		t.replaceStreams(session, report.Streams)
-		session.endedEpochs, session.hasStreams = report.EndedEpochs, true
+		session.endedEpochs, session.storedEnds, session.hasStreams = report.EndedEpochs, report.StoredEnds, true
 		t.sumBatch()
 		session.LastStreams, session.streamsHeardAt, session.reportedViewerCount = report.Streams, now, report.Viewers
 	}

@@ -93,6 +93,9 @@ type HeartbeatReply struct {
 	Checkpoint json.RawMessage `json:"checkpoint,omitempty"`
 	// Audiences has the viewer count of each watched stream that the heartbeat lists with AwaitsUpgrade.
 	Audiences map[string]int `json:"audiences,omitempty"`
+	// InputlessShows, for an origin, are its shard's streams that have an open show and no input. It answers in
+	// topology.Report.StoredEnds.
+	InputlessShows []string `json:"inputless_shows,omitempty"`
 	// LadderStreams are the hot and announced streams in name order, for a relay that has encoders or can transcode.
 	LadderStreams []string `json:"ladder_streams,omitempty"`
 	// Cues has, for each stream of a gateway, the cues after its topology.IngestReport.CueID.

@@ -75,6 +75,7 @@ type Hall struct {
 	gateways     []*Gateway
 	backfills    []*attachment // of all streams, also those that wait for their answer
 	ends         endLookups
+	storedEnds   storedEnds
 	loadingCount int // streams whose index read is in progress
 }
 
@@ -93,6 +94,8 @@ type Observations struct {
 	EgressRate    float64 // promised to subscriptions, in wire bytes per second
 	Disk          store.Activity
 	Audiences     map[string]int // viewers of the streams that await an upgrade
+	// InputlessShows names the streams whose stored end the directory asks for. It is not modified.
+	InputlessShows []string
 }
 
 // Tick applies timeouts and measurements, and returns how far live work leaves resources to other work.
@@ -103,6 +106,7 @@ func (h *Hall) Tick(observations Observations) history.Utilization {
 	h.table.expire(now)
 	h.reviewBackfillsLocked()
 	h.startEndReadsLocked(now)
+	h.requestStoredEndsLocked(observations.InputlessShows)
 	h.offerUpgradesLocked(now, observations.Audiences)
 	lateCount := 0
 	for _, gateway := range h.gateways {
@@ -243,7 +247,7 @@ func (h *Hall) FillReport(report *topology.Report, includeStreams bool) {
 	if !includeStreams {
 		return
 	}
-	report.EndedEpochs = map[string]uint32{}
+	report.EndedEpochs, report.StoredEnds = map[string]uint32{}, h.listStoredEndsLocked()
 	for _, stream := range h.table.streams {
 		if stream.endedEpoch != 0 {
 			report.EndedEpochs[stream.name] = stream.endedEpoch

@@ -51,7 +51,8 @@ func AppendChunkFrame(buffer []byte, prefix wire.ChunkPrefix, chunk *segment.Chu
 
 // Shard is the origin.Directory of its halls.
 type Shard struct {
-	Keys Keys
+	InputlessShows []string // must be set before a hall starts
+	Keys           Keys
 
 	mutex   sync.Mutex
 	view    *topology.View
@@ -73,6 +74,9 @@ func (s *Shard) GetView() *topology.View {
 
 // GetAudiences implements origin.Directory.
 func (s *Shard) GetAudiences() map[string]int { return nil }
+
+// GetInputlessShows implements origin.Directory.
+func (s *Shard) GetInputlessShows() []string { return s.InputlessShows }
 
 // WatchChanges implements origin.Directory.
 func (s *Shard) WatchChanges() <-chan struct{} {

@@ -106,6 +106,8 @@ func (d *testDirectory) WatchChanges() <-chan struct{} {
 
 func (*testDirectory) GetAudiences() map[string]int { return nil }
 
+func (*testDirectory) GetInputlessShows() []string { return nil }
+
 func (*testDirectory) RenewGrant(_ context.Context, grant string) (string, error) { return grant, nil }
 
 func (d *testDirectory) AuthorizePublisher(_ context.Context, stream, token string) *wire.Refusal {
