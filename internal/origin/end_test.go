@@ -119,3 +119,19 @@ func TestRestartedHallReportsTheStoredEndsOfOpenShows(t *testing.T) {
 	hall.dialIngest().open("shop", 1, wire.OpenAccepted, setResume).storeSegments(3, 4)
 	waitForEnds(map[string]uint32{"absent": 0, "shop": 0})
 }
+
+func TestHallAwaitsABackfillUntilItCloses(t *testing.T) {
+	hall := newShard(t).startHall("a", storetest.NewDisk())
+	isAwaited := func() bool { return slices.Contains(hall.GetReport(true).AwaitedBackfills, "shop") }
+	ended := hall.dialIngest().open("shop", 1, wire.OpenAccepted)
+	ended.storeSegments(0, 2)
+	ended.Send(wire.Close{ID: ended.id, Ended: true, LastUnacked: segment.NewSequence(1, 2)})
+	backfill := ended.open("shop", 1, wire.OpenAccepted, func(request *wire.Open) { request.IsBackfill = true })
+	backfill.requireMissing(2, 1)
+	if !isAwaited() {
+		t.Error("the hall lacks a segment of the backfill, and does not await it")
+	}
+	backfill.storeSegments(2, 3)
+	backfill.Send(wire.Close{ID: backfill.id})
+	waitUntil(t, "the hall awaits no backfill", func() bool { return !isAwaited() })
+}

@@ -81,6 +81,8 @@ type Report struct {
 	// StoredEnds accompanies them too. It has that epoch, or 0, of each stream that the directory has asked about and that
 	// the origin has looked up. It is nil up to release 547cd82.
 	StoredEnds map[string]uint32 `json:"stored_ends,omitzero"`
+	// AwaitedBackfills names the streams of EndedEpochs whose recording is expected to grow.
+	AwaitedBackfills []string `json:"awaited_backfills,omitempty"`
 }
 
 // RecentEnd is a broadcaster's end of Epoch, Age before the report.

@@ -22,11 +22,12 @@ const (
 
 // inputReport is what the origins say about one stream.
 type inputReport struct {
-	epoch      uint32 // the highest that is on air, or 0
-	storedShow uint32 // of epoch, or 0 if that is not known
-	isLive     bool   // an origin receives input of epoch
-	endedEpoch uint32 // the highest that was ended explicitly, or 0
-	cutGateway string // see topology.StreamReport
+	epoch         uint32 // the highest that is on air, or 0
+	storedShow    uint32 // of epoch, or 0 if that is not known
+	isLive        bool   // an origin receives input of epoch
+	endedEpoch    uint32 // the highest that was ended explicitly, or 0
+	backfillEpoch uint32 // the highest ended epoch whose origin awaits a backfill, or 0
+	cutGateway    string // see topology.StreamReport
 	// isCurrent: isLive holds for an origin whose report cannot be stale. wasOpen: the previous directory had its show open.
 	isCurrent, wasOpen bool
 	// earlierShow, unless 0, preceded storedShow, and the previous directory may not have sent its end. earlierEpoch is of it.
@@ -104,6 +105,13 @@ func (r *originReports) mergeInputs() map[string]inputReport {
 			if input := inputs[report.Stream]; report.Epoch > input.epoch {
 				inputs[report.Stream] = inputReport{epoch: report.Epoch, storedShow: report.Show, endedEpoch: input.endedEpoch, wasOpen: true}
 			}
+		}
+	}
+	for _, session := range r.sessions {
+		for _, name := range session.awaitedBackfills {
+			input := inputs[name]
+			input.backfillEpoch = max(input.backfillEpoch, session.endedEpochs[name])
+			inputs[name] = input
 		}
 	}
 	for name, input := range inputs {
@@ -251,6 +259,7 @@ func (s showSituation) findEvent() state.Event {
 	case !s.isOpen:
 	case endedEpoch >= s.show.Epoch && endedEpoch == s.terminatedEpoch:
 		return makeEvent(state.EventEnded, state.ReasonOperator, endedEpoch)
+	case endedEpoch >= s.show.Epoch && s.backfillEpoch >= s.stream.Epoch: // a later grant begins the next show, which must not wait
 	case endedEpoch >= s.show.Epoch:
 		return makeEvent(state.EventEnded, state.ReasonPublisher, endedEpoch)
 	case s.isLive && isOtherShowOnAir:

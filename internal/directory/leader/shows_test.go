@@ -325,3 +325,18 @@ func TestNewLeaderAwaitsTheStoredEndOfEachHall(t *testing.T) {
 	recordReport(0, topology.Report{EndedEpochs: map[string]uint32{"shop": 2}})
 	requireEnd(2, false)
 }
+
+func TestEndWaitsForABackfillUntilTheNextGrant(t *testing.T) {
+	for _, hasNextGrant := range []bool{false, true} {
+		f := startShow(t)
+		f.setInput(0, false, 1)
+		f.reports[0] = &topology.Report{EndedEpochs: map[string]uint32{"shop": 1}, AwaitedBackfills: []string{"shop"}}
+		f.expectEvents(time.Minute)
+		if hasNextGrant {
+			f.issueGrant(1)
+		} else {
+			f.setInput(0, false, 1)
+		}
+		f.expectEvents(time.Second, "stream.ended publisher show=1 epoch=1")
+	}
+}

@@ -61,8 +61,9 @@ type attachment struct {
 	held             []cutSegment // cut in attachmentOpening
 	writing          []uint32     // indexes whose append is in progress
 	queries          []*pendingQuery
-	awaitsCheckpoint bool   // see deferBackfillLocked
-	checkedEpoch     uint32 // the highest ended epoch that checkShowLocked has seen
+	awaitsCheckpoint bool      // see deferBackfillLocked
+	checkedEpoch     uint32    // the highest ended epoch that checkShowLocked has seen
+	progressDeadline time.Time // see recordQueryAnswer
 }
 
 // Gateway is the hall's end of one gateway's link. Calls of its methods must not overlap; those of different gateways
@@ -287,6 +288,9 @@ func (g *Gateway) closeAttachment(request wire.Close, reason string) {
 				record := history.EncodeValue(closed.stream.name, closed.broadcast.Epoch, history.LastUnackedIndex, uint64(request.LastUnacked))
 				g.hall.appendLocked(closed.stream, record, func(error) {})
 			}
+		}
+		if closed.state == attachmentAccepted && (request.LastUnacked != 0 || closed.isBackfill && reason == closeLinkLost) {
+			closed.stream.awaitBackfill(g.hall.options.Now())
 		}
 		wasLive := closed.stream.State == wire.StateLive
 		g.hall.detachLocked(closed, request.Ended, reason)

@@ -157,6 +157,7 @@ func (h *Hall) ApplyRepairedRecord(record *store.Record) {
 	switch index := sequence.Index(); {
 	case index == history.LastUnackedIndex:
 		h.announceLocked(stream, segment.Sequence(record.Digest))
+		stream.awaitBackfill(now)
 	case index == history.EndIndex:
 		h.table.endBroadcast(stream, sequence.Epoch(), now)
 	case index == history.TerminationIndex:
@@ -247,10 +248,14 @@ func (h *Hall) FillReport(report *topology.Report, includeStreams bool) {
 	if !includeStreams {
 		return
 	}
+	now := h.options.Now()
 	report.EndedEpochs, report.StoredEnds = map[string]uint32{}, h.listStoredEndsLocked()
 	for _, stream := range h.table.streams {
 		if stream.endedEpoch != 0 {
 			report.EndedEpochs[stream.name] = stream.endedEpoch
+		}
+		if stream.isAwaitingBackfill(now) {
+			report.AwaitedBackfills = append(report.AwaitedBackfills, stream.name)
 		}
 		if stream.State.IsOnAir() {
 			renditions := stream.Broadcast.Renditions

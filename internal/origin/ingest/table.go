@@ -53,6 +53,8 @@ type streamState struct {
 	hasDeferredEnd bool          // the broadcaster has ended while a takeover was on standby
 	fullRate       float64       // of the broadcaster's whole ladder, or 0; see wire.LadderTerms
 	offeredAt      time.Time     // of the latest upgrade offer
+
+	backfillConnectDeadline time.Time // see awaitBackfill
 }
 
 // getReservedRate covers the epoch that is on air and any that may follow it.
