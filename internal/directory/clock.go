@@ -12,6 +12,11 @@ const maxUncorrectedLag = 2 * time.Second
 // getTokenTime returns the present as the issuers of tokens have it, also if this replica's clock is slow.
 func (s *server) getTokenTime() time.Time { return s.keys.GetTokenTime(time.Now()) }
 
+// getMedianWallTime returns the present by the median of the wall clocks that this replica knows.
+func (s *server) getMedianWallTime() time.Time {
+	return time.Now().Add(time.Duration(s.medianClockOffset.Load()))
+}
+
 // followClusterClock gives the keys this replica's lag behind the median of the wall clocks that it knows, until ctx ends.
 func (s *server) followClusterClock(ctx context.Context) {
 	ticker := time.NewTicker(peerPollInterval)
@@ -25,6 +30,7 @@ func (s *server) followClusterClock(ctx context.Context) {
 		offsets := s.listClockOffsets() // it has its own
 		slices.Sort(offsets)
 		lag := time.Duration(offsets[(len(offsets)-1)/2] * float64(time.Second))
+		s.medianClockOffset.Store(int64(lag))
 		if lag <= maxUncorrectedLag {
 			lag = 0
 		}

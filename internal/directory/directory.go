@@ -43,19 +43,20 @@ const (
 
 // server is one running replica.
 type server struct {
-	settings       config.Node
-	keys           *auth.Keys
-	logger         *slog.Logger
-	peerClient     *http.Client
-	cloud          provider.Provider // nil if the autoscaler is off
-	node           *replica.Node
-	metrics        *metrics
-	webhooks       *webhook.Sender
-	certificate    *httpserver.Certificate // of the admin listener
-	peers          peerTable
-	journal        *health.Journal
-	sharedKeyUsers sharedKeyUsers
-	callers        callerSet
+	settings          config.Node
+	keys              *auth.Keys
+	logger            *slog.Logger
+	peerClient        *http.Client
+	cloud             provider.Provider // nil if the autoscaler is off
+	node              *replica.Node
+	metrics           *metrics
+	webhooks          *webhook.Sender
+	certificate       *httpserver.Certificate // of the admin listener
+	peers             peerTable
+	journal           *health.Journal
+	sharedKeyUsers    sharedKeyUsers
+	callers           callerSet
+	medianClockOffset atomic.Int64 // a time.Duration; see followClusterClock
 
 	// mutex guards state and the soft state of every term. Only the Raft goroutine modifies state.
 	mutex timedMutex

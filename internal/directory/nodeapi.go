@@ -198,6 +198,9 @@ func (t *term) handleHeartbeat(ctx context.Context, peer auth.Identity, heartbea
 	t.addDuplicateFault(heartbeat)
 	t.recordPause(heartbeat)
 	reply, encodeCheckpoint, err := t.answerHeartbeat(ctx, peer.Role, heartbeat)
+	if peer.Role == topology.RoleOrigin {
+		reply.WallTime = t.getMedianWallTime().UnixMilli()
+	}
 	if reply.Activated {
 		t.sharedKeyUsers.recordCall(heartbeat.NodeID, peer)
 	}

@@ -60,7 +60,7 @@ func Run(ctx context.Context, settings config.Node, logger *slog.Logger, registe
 	defer listener.Close()
 	o, err := Open(Options{
 		Node: settings.Describe(topology.RoleOrigin), Keys: keys, FileSystem: disk, Checkpoints: directory,
-		Store: store.Options{RetainFor: settings.Origin.Retention}, Logger: logger, Registerer: registerer,
+		Store: store.Options{RetainFor: settings.Origin.Retention, GetClockLead: directory.GetClockLead}, Logger: logger, Registerer: registerer,
 	})
 	if err != nil {
 		return err

@@ -25,8 +25,8 @@ const (
 )
 
 // Session decides one process's heartbeats, and holds what their replies say. It performs no I/O and reads no clock.
-// GetView, GetCheckpoint, GetLoads, GetAudiences, GetInputlessShows, NeedsLadder, GetPlayback and IsActivated are safe for
-// concurrent use; the other methods are not.
+// GetView, GetCheckpoint, GetLoads, GetAudiences, GetInputlessShows, GetClockLead, NeedsLadder, GetPlayback and IsActivated
+// are safe for concurrent use; the other methods are not.
 type Session struct {
 	description topology.Node
 	bootID      uint64
@@ -48,6 +48,7 @@ type Session struct {
 	audiences      atomic.Pointer[map[string]int]
 	ladderStreams  atomic.Pointer[[]string]
 	inputlessShows atomic.Pointer[[]string]
+	clusterClock   atomic.Pointer[clockSample]
 	cues           atomic.Pointer[map[string][]cue.Cue]
 	// isViewSettled is set once the directory has answered with a view or has been found unreachable.
 	isViewSettled atomic.Bool
@@ -153,6 +154,7 @@ func (s *Session) makeHeartbeat(reporter topology.Reporter, hasStreams bool) *pr
 
 // applyReply applies the leader's reply. retryNow asks for an immediate second activation attempt.
 func (s *Session) applyReply(now time.Time, heartbeat *protocol.Heartbeat, reply *protocol.HeartbeatReply) (hasChanged, retryNow bool, err error) {
+	s.clusterClock.Store(&clockSample{wallTime: reply.WallTime, receivedAt: now})
 	if heartbeat.Activate != nil && !reply.Activated {
 		retryNow = s.recordedIncarnation != reply.Incarnation
 		s.recordedIncarnation = reply.Incarnation

@@ -76,6 +76,8 @@ type HeartbeatReply struct {
 	Revision    uint64 `json:"revision"`
 	// Term is the leader's Raft term, or 0 up to release 547cd82.
 	Term uint64 `json:"term,omitempty"`
+	// WallTime, for an origin, is the median of the cluster's wall clocks in Unix milliseconds, or 0 up to release 547cd82.
+	WallTime int64 `json:"wall_time,omitempty"`
 	// IsAdopting: a restored directory has yet to commit Heartbeat.PreviousStreams, which its next leader would lack.
 	IsAdopting bool `json:"adopting,omitempty"`
 	// PendingStreams are those of Heartbeat.PreviousStreams whose stream.ended is neither delivered nor in the checkpoint.

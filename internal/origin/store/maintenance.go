@@ -13,6 +13,8 @@ import (
 const (
 	// maintenanceInterval is how often retention runs, and a flush is retried, in an idle store.
 	maintenanceInterval = 10 * time.Second
+	// clockPollInterval replaces it while retention waits for Options.GetClockLead.
+	clockPollInterval = 100 * time.Millisecond
 	// mergeRatio is how many times larger than a run its successors must be for them to be merged.
 	// It keeps the number of runs, and the rewrites of each entry, logarithmic in the history.
 	mergeRatio = 3
@@ -29,14 +31,28 @@ func (s *Store) runFlusher() {
 		case <-s.flushSignal:
 		case <-ticker.C:
 		}
-		s.flushAndExpire()
+		if isDeferred := s.flushAndExpire(); isDeferred {
+			ticker.Reset(clockPollInterval)
+		} else {
+			ticker.Reset(maintenanceInterval)
+		}
 		alarm.Signal(s.mergeSignal)
 	}
 }
 
-func (s *Store) flushAndExpire() {
+// flushAndExpire reports whether retention waits for Options.GetClockLead.
+func (s *Store) flushAndExpire() (isDeferred bool) {
 	s.handleMaintenanceError(s.flushMemtables())
-	s.handleMaintenanceError(s.applyRetention(time.Now()))
+	now := time.Now()
+	if s.options.GetClockLead != nil && s.options.RetainFor > 0 {
+		lead, isKnown := s.options.GetClockLead(now)
+		if !isKnown {
+			return true
+		}
+		now = now.Add(-lead)
+	}
+	s.handleMaintenanceError(s.applyRetention(now))
+	return false
 }
 
 func (s *Store) compactIndex() {

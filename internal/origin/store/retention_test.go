@@ -6,6 +6,7 @@ import (
 	"math"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/vokalo-live/vokalo/internal/origin/store"
 	"github.com/vokalo-live/vokalo/internal/origin/store/storetest"
@@ -91,4 +92,30 @@ func TestIndexDoesNotGrowWithAge(t *testing.T) {
 	if err := commitRecords(s, other); !errors.Is(err, store.ErrExpired) {
 		t.Errorf("other bytes under an expired key give %v, expected %v", err, store.ErrExpired)
 	}
+}
+
+func TestRetentionIgnoresTheLeadOfTheLocalClock(t *testing.T) {
+	var lead time.Duration
+	var isKnown bool
+	getClockLead := func(time.Time) (time.Duration, bool) { return lead, isKnown }
+	s := openStepper(t, storetest.NewDisk(), store.Options{FileRecords: 1, RetainFor: time.Nanosecond, GetClockLead: getClockLead})
+	sequence := uint64(1 << 32)
+	first := makeRecord("shop", sequence)
+	requireFirstRecord := func(step string, expected error) {
+		t.Helper()
+		for range 3 {
+			if err := commitRecords(s, makeRecord("shop", sequence)); err != nil {
+				t.Fatal(err)
+			}
+			sequence++
+		}
+		if err := readBack(t, s.Store, first); err != expected {
+			t.Fatalf("with %s, the first record gives %v, expected %v", step, err, expected)
+		}
+	}
+	requireFirstRecord("an unknown lead", nil)
+	lead, isKnown = 24*time.Hour, true
+	requireFirstRecord("a lead of a day", nil)
+	lead = 0
+	requireFirstRecord("no lead", store.ErrExpired)
 }

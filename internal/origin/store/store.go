@@ -53,6 +53,9 @@ type Options struct {
 	CommitInterval time.Duration
 	// QueueBytes bounds the records that wait to be written. It is at least 512 MiB.
 	QueueBytes int64
+	// GetClockLead, if set, returns how far the local wall clock is ahead. That time does not count towards RetainFor,
+	// and retention waits until it is known. It must not block.
+	GetClockLead func(now time.Time) (lead time.Duration, isKnown bool)
 	// OnDamage is called when a read finds a damaged record. It must not block.
 	OnDamage func(Key)
 	// OnFileLoss is called when a log file turns out to be deleted or truncated. It must not block.
