@@ -35,7 +35,7 @@ func (t *term) authorizeOpen(peer auth.Identity, request *protocol.OpenRequest) 
 
 // checkOnAir returns nil if the origins report the epoch of request.PreviousGrant, and state.ErrUnavailable if they may yet.
 // They report none after a restart, or once a reopening has waited for timing.BroadcastGrace. The open show is then taken
-// to be the caller's, if the stream has had no later grant and no origin stores its end.
+// to be the caller's, if no origin stores its end, and no later epoch has been granted or else attached in either hall.
 func (t *term) checkOnAir(request *protocol.OpenRequest) error {
 	previous, err := t.keys.VerifyGrant(request.PreviousGrant)
 	if err != nil || previous.Stream != request.Stream {
@@ -45,12 +45,13 @@ func (t *term) checkOnAir(request *protocol.OpenRequest) error {
 	defer t.mutex.Unlock()
 	reportedEpoch := t.tracker.GetStreamTotals()[request.Stream].GetEpoch()
 	show, isShowOpen := t.state.Shows[request.Stream]
-	endedEpoch, isEndPending := t.tracker.FindEndedEpoch(t.state, request.Stream)
-	endedEpoch = max(endedEpoch, t.state.Terminated[request.Stream].Epoch)
+	end := t.tracker.FindStreamEnd(t.state, request.Stream)
+	endedEpoch := max(end.EndedEpoch, t.state.Terminated[request.Stream].Epoch)
+	isLatest := previous.Epoch == t.state.Streams[request.Stream].Epoch || end.IsComplete && previous.Epoch == end.LastEpoch
 	switch {
 	case previous.Epoch < max(reportedEpoch, show.Epoch, t.state.GetGrantedShow(request.Stream), endedEpoch+1):
 	case previous.Epoch == reportedEpoch,
-		reportedEpoch == 0 && isShowOpen && !isEndPending && previous.Epoch == t.state.Streams[request.Stream].Epoch:
+		reportedEpoch == 0 && isShowOpen && !end.IsPending && isLatest:
 		return nil
 	case isShowOpen:
 		return fmt.Errorf("%w: no origin reports epoch %d of stream %q yet", state.ErrUnavailable, previous.Epoch, request.Stream)

@@ -83,20 +83,35 @@ func TestExpiredTokenDoesNotReopenAShowWhoseEndIsStored(t *testing.T) {
 	previousGrant, err := relay.OpenBroadcast(t.Context(), "shop", relay.publishToken)
 	requireNoError(t, err)
 	origin := cluster.startOrigin("a", 0)
-	cluster.interruptShow(origin, 2, topology.Report{StoredEnds: map[string]uint32{}})
+	cluster.interruptShow(origin, 2, topology.Report{StoredEnds: map[string]topology.StoredEnd{}})
 	waitUntil(t, "the origin is asked for the end", func() bool { return slices.Contains(origin.GetInputlessShows(), "shop") })
 	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 	defer cancel()
 	if _, err := relay.ReopenBroadcast(ctx, "shop", expiredToken, previousGrant); err == nil {
 		t.Fatal("the expired token got a grant before the origin had looked up the end")
 	}
-	origin.report.Store(&topology.Report{StoredEnds: map[string]uint32{"shop": 2}})
+	origin.report.Store(&topology.Report{StoredEnds: map[string]topology.StoredEnd{"shop": {LastEpoch: 2, EndedEpoch: 2}}})
 	waitUntil(t, "the expired token is refused", func() bool {
 		_, err := relay.ReopenBroadcast(t.Context(), "shop", expiredToken, previousGrant)
 		if err == nil {
 			t.Fatal("the expired token got a grant after the end of its show")
 		}
 		return errors.Is(err, topology.ErrRevoked)
+	})
+}
+
+func TestUnusedGrantDoesNotPreventAReopeningWithAnExpiredToken(t *testing.T) {
+	cluster, relay := startShop(t)
+	previousGrant, previousErr := relay.OpenBroadcast(t.Context(), "shop", relay.publishToken)
+	_, unusedErr := relay.OpenBroadcast(t.Context(), "shop", relay.publishToken)
+	requireNoError(t, errors.Join(previousErr, unusedErr))
+	report := topology.Report{StoredEnds: map[string]topology.StoredEnd{"shop": {LastEpoch: 2}}}
+	cluster.interruptShow(cluster.startOrigin("a", 0), 2, report)
+	cluster.startOrigin("b", 0).report.Store(&report)
+	expiredToken := cluster.signExpiredToken(relay)
+	waitUntil(t, "the expired token gets a grant", func() bool {
+		_, err := relay.ReopenBroadcast(t.Context(), "shop", expiredToken, previousGrant)
+		return err == nil
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/origin/history"
 	"github.com/vokalo-live/vokalo/internal/origin/store/storetest"
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -112,12 +113,12 @@ func TestRestartedHallReportsTheStoredEndsOfOpenShows(t *testing.T) {
 	shard.InputlessShows = []string{"absent", "shop"}
 	records := append(makeBroadcastRecords(1, 3), history.EncodeMarker("shop", 1, history.EndIndex))
 	hall := shard.startHall("a", writeLogFile(t, storetest.NewDisk(), records...))
-	waitForEnds := func(expected map[string]uint32) {
+	waitForEnds := func(expected map[string]topology.StoredEnd) {
 		waitUntil(t, fmt.Sprint("the stored ends are ", expected), func() bool { return maps.Equal(hall.GetReport(true).StoredEnds, expected) })
 	}
-	waitForEnds(map[string]uint32{"absent": 0, "shop": 1})
+	waitForEnds(map[string]topology.StoredEnd{"absent": {}, "shop": {LastEpoch: 1, EndedEpoch: 1}})
 	hall.dialIngest().open("shop", 1, wire.OpenAccepted, setResume).storeSegments(3, 4)
-	waitForEnds(map[string]uint32{"absent": 0, "shop": 0})
+	waitForEnds(map[string]topology.StoredEnd{"absent": {}, "shop": {LastEpoch: 1}})
 }
 
 func TestHallAwaitsABackfillUntilItCloses(t *testing.T) {

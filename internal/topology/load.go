@@ -78,11 +78,17 @@ type Report struct {
 	RecentEnds map[string]RecentEnd `json:"recent_ends,omitempty"`
 	// EndedEpochs accompanies an origin's Streams. It has the highest explicitly ended epoch of each stream that is or lately was on air.
 	EndedEpochs map[string]uint32 `json:"ended_epochs,omitempty"`
-	// StoredEnds accompanies them too. It has that epoch, or 0, of each stream that the directory has asked about and that
-	// the origin has looked up. It is nil up to release 547cd82.
-	StoredEnds map[string]uint32 `json:"stored_ends,omitzero"`
+	// StoredEnds accompanies them too. It has each stream that the directory has asked about and that the origin has
+	// looked up. It is nil up to release 547cd82.
+	StoredEnds map[string]StoredEnd `json:"stored_ends,omitzero"`
 	// AwaitedBackfills names the streams of EndedEpochs whose recording is expected to grow.
 	AwaitedBackfills []string `json:"awaited_backfills,omitempty"`
+}
+
+// StoredEnd is how far a stream has come in one hall. An epoch is 0 if there is none.
+type StoredEnd struct {
+	LastEpoch  uint32 `json:"last,omitempty"`  // the highest that has been attached
+	EndedEpoch uint32 `json:"ended,omitempty"` // as in Report.EndedEpochs
 }
 
 // RecentEnd is a broadcaster's end of Epoch, Age before the report.

@@ -8,6 +8,6 @@
 
 **Fix:** Without a report, the caller's previous grant must be the stream's latest.
 
-**Cost:** If a later grant went unused, a reopening with an expired token waits for a report, and fails if none comes.
+**Cost:** If a later grant went unused, a reopening with an expired token waits for a report, and failed if none came: see [unused-grant-blocks-reopening.md](unused-grant-blocks-reopening.md).
 
 **Tests:** `TestOpenShowReopensWithAnExpiredTokenWhileNoOriginReportsIt`; `storage/superseded-expired-token-takes-over.py`, also with `TRIGGER=leader`, which fails without the fix.

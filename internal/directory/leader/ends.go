@@ -5,23 +5,35 @@ import (
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
-// FindEndedEpoch returns the highest epoch of stream that an origin reports as explicitly ended, or 0. isPending is true
-// while an origin of its shard is alive and has not said whether it stores an end. It is asked only about an open show
+// StreamEnd merges what the origins of a stream's shard report of its last epochs. They are asked only about an open show
 // without input.
-func (t *Tracker) FindEndedEpoch(replicated *state.State, stream string) (epoch uint32, isPending bool) {
-	shard := replicated.FindStreamShard(stream)
+type StreamEnd struct {
+	topology.StoredEnd
+	// IsPending: an origin that is alive has yet to answer. IsComplete: both halls have answered.
+	IsPending, IsComplete bool
+}
+
+// FindStreamEnd returns the origins' present answer about stream.
+func (t *Tracker) FindStreamEnd(replicated *state.State, stream string) (end StreamEnd) {
+	shard, answerCount := replicated.FindStreamShard(stream), 0
 	for _, node := range replicated.Nodes {
 		if node.Role != topology.RoleOrigin || node.Shard != shard || !node.Alive {
 			continue
 		}
 		session := t.GetSession(node)
 		if !session.HasStreams() {
-			isPending = true
+			end.IsPending = true
 			continue
 		}
-		storedEpoch, isAnswered := session.storedEnds[stream]
-		epoch = max(epoch, storedEpoch, session.endedEpochs[stream])
-		isPending = isPending || !isAnswered && session.storedEnds != nil
+		stored, isAnswered := session.storedEnds[stream]
+		end.LastEpoch = max(end.LastEpoch, stored.LastEpoch)
+		end.EndedEpoch = max(end.EndedEpoch, stored.EndedEpoch, session.endedEpochs[stream])
+		if isAnswered {
+			answerCount++
+		} else if session.storedEnds != nil {
+			end.IsPending = true
+		}
 	}
-	return epoch, isPending
+	end.IsComplete = answerCount >= len(topology.Halls)
+	return end
 }

@@ -77,6 +77,11 @@ func (t *Tracker) copyOriginReports(replicated *state.State, now time.Duration) 
 
 func (r *originReports) mergeInputs() map[string]inputReport {
 	inputs := map[string]inputReport{}
+	raiseEndedEpoch := func(name string, epoch uint32) {
+		input := inputs[name]
+		input.endedEpoch = max(input.endedEpoch, epoch)
+		inputs[name] = input
+	}
 	for _, session := range r.sessions {
 		for _, report := range session.streams {
 			input := inputs[report.Stream]
@@ -92,12 +97,11 @@ func (r *originReports) mergeInputs() map[string]inputReport {
 			input.isCurrent = input.isCurrent || !report.Interrupted && session.liveSince <= r.currentSince
 			inputs[report.Stream] = input
 		}
-		for _, epochs := range []map[string]uint32{session.endedEpochs, session.storedEnds} {
-			for name, epoch := range epochs {
-				input := inputs[name]
-				input.endedEpoch = max(input.endedEpoch, epoch)
-				inputs[name] = input
-			}
+		for name, epoch := range session.endedEpochs {
+			raiseEndedEpoch(name, epoch)
+		}
+		for name, end := range session.storedEnds {
+			raiseEndedEpoch(name, end.EndedEpoch)
 		}
 	}
 	for _, session := range r.sessions {

@@ -298,32 +298,26 @@ func TestStoredEndEndsAShowAfterARestartOfTheHalls(t *testing.T) {
 	if err != nil || !slices.Equal(reply.InputlessShows, []string{"shop"}) {
 		t.Fatalf("got InputlessShows %q and error %v, expected the open show", reply.InputlessShows, err)
 	}
-	f.reports[0] = &topology.Report{StoredEnds: map[string]uint32{"shop": 1}}
+	f.reports[0] = &topology.Report{StoredEnds: map[string]topology.StoredEnd{"shop": {LastEpoch: 1, EndedEpoch: 1}}}
 	f.expectEvents(time.Minute, "stream.ended publisher show=1 epoch=1")
 }
 
 func TestNewLeaderAwaitsTheStoredEndOfEachHall(t *testing.T) {
 	f := startShow(t)
 	f.changeLeader()
-	requireEnd := func(expectedEpoch uint32, isExpectedPending bool) {
+	requireEnd := func(hallIndex int, report topology.Report, expected leader.StreamEnd) {
 		t.Helper()
-		if epoch, isPending := f.tracker.FindEndedEpoch(f.state, "shop"); epoch != expectedEpoch || isPending != isExpectedPending {
-			t.Fatalf("got epoch %d and isPending %t, expected %d and %t", epoch, isPending, expectedEpoch, isExpectedPending)
+		f.tracker.RecordHeartbeat(f.state.Nodes[topology.Halls[hallIndex]], 0, report, true, f.now)
+		if actual := f.tracker.FindStreamEnd(f.state, "shop"); actual != expected {
+			t.Fatalf("got %+v, expected %+v", actual, expected)
 		}
 	}
-	recordReport := func(hallIndex int, report topology.Report) {
-		f.tracker.RecordHeartbeat(f.state.Nodes[topology.Halls[hallIndex]], 0, report, true, f.now)
-	}
-	requireEnd(0, true)
-	recordReport(0, topology.Report{}) // as release 547cd82 does
-	recordReport(1, topology.Report{StoredEnds: map[string]uint32{}})
-	requireEnd(0, true)
-	recordReport(1, topology.Report{StoredEnds: map[string]uint32{"shop": 0}})
-	requireEnd(0, false)
-	recordReport(1, topology.Report{StoredEnds: map[string]uint32{"shop": 1}})
-	requireEnd(1, false)
-	recordReport(0, topology.Report{EndedEpochs: map[string]uint32{"shop": 2}})
-	requireEnd(2, false)
+	open, ended := topology.StoredEnd{LastEpoch: 1}, topology.StoredEnd{LastEpoch: 2, EndedEpoch: 2}
+	requireEnd(0, topology.Report{}, leader.StreamEnd{IsPending: true}) // as release 547cd82 reports
+	requireEnd(1, topology.Report{StoredEnds: map[string]topology.StoredEnd{}}, leader.StreamEnd{IsPending: true})
+	requireEnd(1, topology.Report{StoredEnds: map[string]topology.StoredEnd{"shop": open}}, leader.StreamEnd{StoredEnd: open})
+	requireEnd(0, topology.Report{StoredEnds: map[string]topology.StoredEnd{"shop": ended}}, leader.StreamEnd{StoredEnd: ended, IsComplete: true})
+	requireEnd(0, topology.Report{EndedEpochs: map[string]uint32{"shop": 1}}, leader.StreamEnd{StoredEnd: topology.StoredEnd{LastEpoch: 1, EndedEpoch: 1}})
 }
 
 func TestEndWaitsForABackfillUntilTheNextGrant(t *testing.T) {

@@ -46,7 +46,7 @@ type Session struct {
 	previousStreams  []topology.StreamReport // see protocol.Heartbeat
 	streams          []topology.StreamReport // by ascending name; never modified
 	endedEpochs      map[string]uint32
-	storedEnds       map[string]uint32
+	storedEnds       map[string]topology.StoredEnd
 	awaitedBackfills []string
 	hasStreams       bool // of this term
 	// inheritedCues are those that an earlier leader had just sent, as of the term's first heartbeat at firstHeardAt.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/origin/store"
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 // storedEndBatchSize bounds the streams of one index read, which competes with those of resuming broadcasters.
@@ -14,26 +15,26 @@ const storedEndBatchSize = 512
 // storedEnds answers Observations.InputlessShows, since the table loses an end at a restart and after lingerPeriod.
 type storedEnds struct {
 	requested []string
-	epochs    map[string]uint32 // storedSummary.endedEpoch of the requested streams that are not in the table
+	byName    map[string]topology.StoredEnd // of the requested streams that are not in the table
 	isReading bool
 }
 
 // requestStoredEndsLocked replaces the requested streams, and starts to read some that have no answer.
 func (h *Hall) requestStoredEndsLocked(names []string) {
 	ends := &h.storedEnds
-	epochs := map[string]uint32{}
+	byName := map[string]topology.StoredEnd{}
 	var unread []string
 	for _, name := range names {
 		if h.table.byName[name] != nil {
 			continue
 		}
-		if epoch, isRead := ends.epochs[name]; isRead {
-			epochs[name] = epoch
+		if end, isRead := ends.byName[name]; isRead {
+			byName[name] = end
 		} else if len(unread) < storedEndBatchSize {
 			unread = append(unread, name)
 		}
 	}
-	ends.requested, ends.epochs = names, epochs
+	ends.requested, ends.byName = names, byName
 	if len(unread) > 0 && !ends.isReading {
 		ends.isReading = true
 		h.options.Store.ReadIndex(func(index Index) { h.readStoredEnds(index, unread) })
@@ -41,33 +42,34 @@ func (h *Hall) requestStoredEndsLocked(names []string) {
 }
 
 func (h *Hall) readStoredEnds(index Index, names []string) {
-	epochs := make(map[string]uint32, len(names))
+	byName := make(map[string]topology.StoredEnd, len(names))
 	for _, name := range names {
 		id := store.HashStream(name)
 		highest, isFound, err := index.FindFloor(store.Key{Stream: id, Sequence: math.MaxUint64})
-		var epoch uint32
+		var end topology.StoredEnd
 		if isFound && err == nil {
-			epoch, err = findEndMarker(index, id, segment.Sequence(highest).Epoch())
+			end.LastEpoch = segment.Sequence(highest).Epoch()
+			end.EndedEpoch, err = findEndMarker(index, id, end.LastEpoch)
 		}
 		if err == nil {
-			epochs[name] = epoch
+			byName[name] = end
 		}
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	maps.Copy(h.storedEnds.epochs, epochs)
+	maps.Copy(h.storedEnds.byName, byName)
 	h.storedEnds.isReading = false
 }
 
 // listStoredEndsLocked returns topology.Report.StoredEnds.
-func (h *Hall) listStoredEndsLocked() map[string]uint32 {
-	epochs := map[string]uint32{}
+func (h *Hall) listStoredEndsLocked() map[string]topology.StoredEnd {
+	byName := map[string]topology.StoredEnd{}
 	for _, name := range h.storedEnds.requested {
 		if stream := h.table.byName[name]; stream != nil && stream.isLoaded {
-			epochs[name] = stream.endedEpoch
-		} else if epoch, isRead := h.storedEnds.epochs[name]; isRead {
-			epochs[name] = epoch
+			byName[name] = topology.StoredEnd{LastEpoch: stream.lowestEpoch, EndedEpoch: stream.endedEpoch}
+		} else if end, isRead := h.storedEnds.byName[name]; isRead {
+			byName[name] = end
 		}
 	}
-	return epochs
+	return byName
 }
