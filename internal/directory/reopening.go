@@ -45,9 +45,10 @@ func (t *term) checkOnAir(request *protocol.OpenRequest) error {
 	defer t.mutex.Unlock()
 	reportedEpoch := t.tracker.GetStreamTotals()[request.Stream].GetEpoch()
 	show, isShowOpen := t.state.Shows[request.Stream]
-	end := t.tracker.FindStreamEnd(t.state, request.Stream)
+	end := t.tracker.FindStreamEnd(t.state, request.Stream, t.getElapsed())
 	endedEpoch := max(end.EndedEpoch, t.state.Terminated[request.Stream].Epoch)
-	isLatest := previous.Epoch == t.state.Streams[request.Stream].Epoch || end.IsComplete && previous.Epoch == end.LastEpoch
+	// Unused grants are ignored only after an outage, since each of them restarts the show's timeout.
+	isLatest := previous.Epoch == t.state.Streams[request.Stream].Epoch || end.IsAfterOutage && end.IsComplete && previous.Epoch == end.LastEpoch
 	switch {
 	case previous.Epoch < max(reportedEpoch, show.Epoch, t.state.GetGrantedShow(request.Stream), endedEpoch+1):
 	case previous.Epoch == reportedEpoch,

@@ -1,4 +1,4 @@
-# `stream.ended` precedes a backfill
+# `stream.ended` preceded a backfill
 
 **Found by:** the list of known bugs.
 
@@ -6,8 +6,10 @@
 
 **Cause:** The event follows the broadcaster's end record, and the backfill begins after that.
 
-**Fix:** None. In one attempt, an origin reported an ended epoch as on air while it had a backfill, and for 2 s after an end with unacked segments. All 20 segments were then stored at the event, in two of two runs. It was not kept: the event came about 5 s later, and a large backfill would delay it by minutes, against the promised 3 s. By reading, a backfill that reconnects after a gap would still follow the event. Only another type of event can report a whole recording.
+**Fix:** A hall reports the end as before, and also whether it awaits a backfill: for 3 s after a close with unacked segments, and then while a backfill that has a segment which the hall lacks stores one in 30 s. The leader sends the event once no hall does. A query that finds nothing missing ends the wait, so an end while one hall is down is not delayed. An operator's end or the stream's next grant sends the event at once, since the next show's events must follow it. A backfill that continues after that, or returns after those timeouts, still adds to the recording: no event can wait for a broadcaster that may never return.
 
-**Cost:** None.
+An earlier attempt reported the ended epoch as on air, and was not kept because it delayed every end with unacked segments.
 
-**Tests:** `directory/ended-precedes-backfill.py`, an expected failure.
+**Cost:** `stream.ended` comes as much later as the backfill takes, or 3 s if the broadcaster leaves without one. One optional field in a heartbeat.
+
+**Tests:** `TestEndWaitsForABackfillUntilTheNextGrant`, `TestHallAwaitsABackfillUntilItCloses`, `TestWaitForABackfillIsBounded`, `directory/ended-precedes-backfill.py`.

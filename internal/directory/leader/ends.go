@@ -1,7 +1,10 @@
 package leader
 
 import (
+	"time"
+
 	"github.com/vokalo-live/vokalo/internal/directory/state"
+	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -11,10 +14,12 @@ type StreamEnd struct {
 	topology.StoredEnd
 	// IsPending: an origin that is alive has yet to answer. IsComplete: both halls have answered.
 	IsPending, IsComplete bool
+	// IsAfterOutage: the leader has heard one of them for less than timing.BroadcastGrace.
+	IsAfterOutage bool
 }
 
 // FindStreamEnd returns the origins' present answer about stream.
-func (t *Tracker) FindStreamEnd(replicated *state.State, stream string) (end StreamEnd) {
+func (t *Tracker) FindStreamEnd(replicated *state.State, stream string, now time.Duration) (end StreamEnd) {
 	shard, answerCount := replicated.FindStreamShard(stream), 0
 	for _, node := range replicated.Nodes {
 		if node.Role != topology.RoleOrigin || node.Shard != shard || !node.Alive {
@@ -25,6 +30,7 @@ func (t *Tracker) FindStreamEnd(replicated *state.State, stream string) (end Str
 			end.IsPending = true
 			continue
 		}
+		end.IsAfterOutage = end.IsAfterOutage || now-session.liveSince < timing.BroadcastGrace
 		stored, isAnswered := session.storedEnds[stream]
 		end.LastEpoch = max(end.LastEpoch, stored.LastEpoch)
 		end.EndedEpoch = max(end.EndedEpoch, stored.EndedEpoch, session.endedEpochs[stream])

@@ -11,6 +11,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/directory/leader"
 	"github.com/vokalo-live/vokalo/internal/directory/protocol"
 	"github.com/vokalo-live/vokalo/internal/directory/state"
+	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -308,7 +309,8 @@ func TestNewLeaderAwaitsTheStoredEndOfEachHall(t *testing.T) {
 	requireEnd := func(hallIndex int, report topology.Report, expected leader.StreamEnd) {
 		t.Helper()
 		f.tracker.RecordHeartbeat(f.state.Nodes[topology.Halls[hallIndex]], 0, report, true, f.now)
-		if actual := f.tracker.FindStreamEnd(f.state, "shop"); actual != expected {
+		expected.IsAfterOutage = f.now < timing.BroadcastGrace
+		if actual := f.tracker.FindStreamEnd(f.state, "shop", f.now); actual != expected {
 			t.Fatalf("got %+v, expected %+v", actual, expected)
 		}
 	}
@@ -318,6 +320,11 @@ func TestNewLeaderAwaitsTheStoredEndOfEachHall(t *testing.T) {
 	requireEnd(1, topology.Report{StoredEnds: map[string]topology.StoredEnd{"shop": open}}, leader.StreamEnd{StoredEnd: open})
 	requireEnd(0, topology.Report{StoredEnds: map[string]topology.StoredEnd{"shop": ended}}, leader.StreamEnd{StoredEnd: ended, IsComplete: true})
 	requireEnd(0, topology.Report{EndedEpochs: map[string]uint32{"shop": 1}}, leader.StreamEnd{StoredEnd: topology.StoredEnd{LastEpoch: 1, EndedEpoch: 1}})
+	for f.now <= timing.BroadcastGrace {
+		f.now += time.Second
+		f.tracker.RecordHeartbeat(f.state.Nodes[topology.Halls[1]], 0, topology.Report{}, true, f.now)
+		requireEnd(0, topology.Report{}, leader.StreamEnd{})
+	}
 }
 
 func TestEndWaitsForABackfillUntilTheNextGrant(t *testing.T) {
