@@ -118,6 +118,10 @@ type OpenResult struct {
 	FirstNumber, FirstDiscontinuity uint64
 	// EndedEpoch may be set with OpenAccepted. It is the highest earlier epoch that is known to have ended its show.
 	EndedEpoch uint32
+	// StoredNumber, unless 0, says that FirstNumber depends on the hall's wall clock. It is the number of the stored segment
+	// that FirstNumber follows, whose capture ended at StoredEndTime by its broadcaster's clock. Release 547cd82 ignores both.
+	StoredNumber  uint64
+	StoredEndTime time.Time
 }
 
 // AppendFrame implements Message.
@@ -128,14 +132,18 @@ func (m OpenResult) AppendFrame(buffer []byte) []byte {
 	e.PutString(m.Message)
 	e.PutDuration(m.RetryAfter)
 	e.PutUint(uint64(m.Limit))
-	if m.FirstNumber != 0 || m.EndedEpoch != 0 {
+	if m.FirstNumber != 0 || m.EndedEpoch != 0 || m.StoredNumber != 0 {
 		e.PutUint(m.FirstNumber)
 		if m.FirstNumber != 0 {
 			e.PutUint(m.FirstDiscontinuity)
 		}
 	}
-	if m.EndedEpoch != 0 {
+	if m.EndedEpoch != 0 || m.StoredNumber != 0 {
 		e.PutUint(uint64(m.EndedEpoch))
+	}
+	if m.StoredNumber != 0 {
+		e.PutUint(m.StoredNumber)
+		e.PutUint(uint64(max(m.StoredEndTime.UnixMicro(), 0)))
 	}
 	return e.EndFrame()
 }
@@ -155,6 +163,12 @@ func ParseOpenResult(frame Frame) (OpenResult, error) {
 	}
 	if len(d.GetRest()) > 0 {
 		m.EndedEpoch = d.GetUint32()
+	}
+	if len(d.GetRest()) > 0 {
+		m.StoredNumber = d.GetUint()
+	}
+	if m.StoredNumber != 0 {
+		m.StoredEndTime = time.UnixMicro(int64(d.GetBoundedUint(math.MaxInt64)))
 	}
 	return m, d.Err()
 }

@@ -215,6 +215,7 @@ func (h *Hall) decideOpenLocked(opened *attachment) {
 	} else if result.Outcome == wire.OpenAccepted {
 		result.Message = opened.warning
 		result.FirstNumber, result.FirstDiscontinuity = opened.findFirstNumber(h.options.Now())
+		result.StoredNumber, result.StoredEndTime = opened.findStoredNumber()
 		if ended := max(endedEpoch, stream.endedEpoch); ended < opened.broadcast.Epoch {
 			result.EndedEpoch = ended
 		}

@@ -74,11 +74,24 @@ func (a *attachment) findFirstNumber(now time.Time) (number, discontinuity uint6
 	if previous := last.header.Numbers.Discontinuity; uint64(a.broadcast.Epoch) > previous+maxDiscontinuityStep {
 		discontinuity = previous + 1
 	}
-	age := now.Sub(last.endedAt)
-	if a.state == attachmentStandby && a.ladder.Continues == 0 && a.stream.State == wire.StateLive {
-		age += timing.NominalSegmentDuration + confirmationDelay // leaves a number for a segment that may end until then
+	return last.header.ComputeNextSequenceNumber(now.Sub(last.endedAt) + a.getTakeoverMargin()), discontinuity
+}
+
+// findStoredNumber returns wire.OpenResult.StoredNumber and StoredEndTime.
+func (a *attachment) findStoredNumber() (number uint64, endTime time.Time) {
+	last := a.stream.lastBeforeStart
+	if last == nil || last.epoch >= a.broadcast.Epoch || a.stream.live.GetNewestEntry(0) != nil {
+		return 0, endTime
 	}
-	return last.header.ComputeNextSequenceNumber(age), discontinuity
+	return last.header.GetListedNumber(), last.endedAt.Add(-a.getTakeoverMargin())
+}
+
+// getTakeoverMargin leaves a number for a segment that may end until the takeover is on air.
+func (a *attachment) getTakeoverMargin() time.Duration {
+	if a.state == attachmentStandby && a.ladder.Continues == 0 && a.stream.State == wire.StateLive {
+		return timing.NominalSegmentDuration + confirmationDelay
+	}
+	return 0
 }
 
 // recordShowEnd states the numbers at which the playlists of the show end that status has taken off air.

@@ -73,7 +73,8 @@ type Session struct {
 	handoffReason   wire.HandoffReason // of the latest
 	hasUpgradeOffer bool               // not yet sent
 	cues            cueOutbox
-	firstNumber     uint64 // the highest wire.OpenResult.FirstNumber
+	firstNumber     uint64 // see numberAnswers
+	numberAnswers   numberAnswers
 
 	firstDiscontinuity uint64 // the highest wire.OpenResult.FirstDiscontinuity
 	warning            string // see wire.IngestSession
@@ -119,10 +120,12 @@ func (s *Session) openLocked(hall int, conn Link) {
 	}
 }
 
-func (s *Session) handleOpenResultLocked(_ time.Time, hall int, result wire.OpenResult) {
+func (s *Session) handleOpenResultLocked(now time.Time, hall int, result wire.OpenResult) {
 	state := &s.halls[hall]
 	state.isAccepted = result.Outcome == wire.OpenAccepted
-	s.firstNumber = max(s.firstNumber, result.FirstNumber)
+	if number := s.numberAnswers.add(now, result); !s.isAdmitted || number > s.firstNumber {
+		s.firstNumber = number
+	}
 	s.firstDiscontinuity = max(s.firstDiscontinuity, result.FirstDiscontinuity)
 	s.cues.endedEpoch = max(s.cues.endedEpoch, result.EndedEpoch)
 	switch result.Outcome {
