@@ -65,10 +65,11 @@ func isUnadopted(replicated *state.State, report topology.StreamReport) bool {
 		(replicated.Streams[report.Stream].Show == 0 || hasOnlyNewGrants(replicated, report.Stream))
 }
 
-// hasOnlyNewGrants reports whether a restored directory has named the stream's show by a grant of its own, and that
-// show has not begun. An operator's end has closed any earlier one.
+// hasOnlyNewGrants reports whether a restored directory has named the stream's show by its first grant, and that
+// show has not begun. An operator's end gives the next show the same ID, so it must not have closed an earlier one.
 func hasOnlyNewGrants(replicated *state.State, name string) bool {
 	stream, bound := replicated.Streams[name], replicated.InheritedEpochBound
 	_, isOpen := replicated.Shows[name]
-	return !isOpen && bound != 0 && bound < stream.Show && stream.Show <= stream.Epoch && replicated.Terminated[name].Epoch < bound
+	hasClosedNone := replicated.Terminated[name].Epoch < bound || replicated.HasVersion(state.Version3) && stream.UsedEpoch == 0
+	return !isOpen && bound != 0 && stream.Show == bound+1 && stream.Show <= stream.Epoch && hasClosedNone
 }

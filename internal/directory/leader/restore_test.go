@@ -221,3 +221,32 @@ func TestNewGrantDoesNotHideTheShowOfAMissingShard(t *testing.T) {
 	f.setInput(0, false, 101_001)
 	f.expectEvents(time.Minute, "stream.ended publisher show=101001 epoch=101001")
 }
+
+func TestReturningHallDoesNotRestartAShowBeforeALaterOne(t *testing.T) {
+	f := newShowFixture(t)
+	f.state.InheritedEpochBound = 101_000
+	f.issueGrant(101_001)
+	f.setInput(0, false, 101_001)
+	f.expectEvents(time.Second, "stream.started opened show=101001 epoch=101001", "stream.ended publisher show=101001 epoch=101001")
+	f.issueGrant(101_002)
+	f.sendHeartbeat(topology.RoleOrigin, protocol.Heartbeat{NodeID: "a", BootID: 1, PreviousStreams: []topology.StreamReport{{Stream: "shop", Epoch: 6, Show: 5}}})
+	f.expectEvents(time.Minute)
+}
+
+func TestOperatorEndsTheShowOfAMissingShard(t *testing.T) {
+	for hasNewGrant, expectedEpoch := range map[bool]string{false: "6", true: "101001"} {
+		f := newShowFixture(t)
+		f.state.InheritedEpochBound = 101_000
+		if hasNewGrant {
+			f.issueGrant(101_001)
+		}
+		f.state.Apply(state.Command{End: &state.End{Stream: "shop", RevokeAt: 1}})
+		f.setInput(0, false, 0)
+		heartbeat := protocol.Heartbeat{NodeID: "a", BootID: 1, PreviousStreams: []topology.StreamReport{{Stream: "shop", Epoch: 6, Show: 5}}}
+		f.sendHeartbeat(topology.RoleOrigin, heartbeat)
+		f.expectEvents(time.Minute, "stream.started opened show=5 epoch=6", "stream.ended operator show=5 epoch="+expectedEpoch)
+		f.state.Apply(state.Command{Open: &state.Open{Stream: "shop", TokenIssuedAt: 2, NamesShow: true}})
+		f.sendHeartbeat(topology.RoleOrigin, heartbeat)
+		f.expectEvents(time.Minute)
+	}
+}

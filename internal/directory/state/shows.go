@@ -199,6 +199,9 @@ func (s *State) changeShow(change ShowChange) bool {
 	switch change.Type {
 	case EventStarted:
 		stream.Show = change.Show
+		if change.Epoch < s.InheritedEpochBound && s.Terminated[change.Stream].Epoch >= s.InheritedEpochBound && s.HasVersion(Version3) {
+			stream.UsedEpoch = max(stream.UsedEpoch, change.Epoch) // the operator's end preceded this adoption
+		}
 		if s.Shows == nil {
 			s.Shows = map[string]Show{}
 		}
