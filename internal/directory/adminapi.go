@@ -222,7 +222,11 @@ func (t *term) serveStreamEnd(request *http.Request) (any, error) {
 	end := state.End{Stream: request.PathValue("name")}
 	switch revoke := request.URL.Query().Get("revoke"); revoke {
 	case "true":
-		end.RevokeAt = t.getTokenTime().Unix()
+		now, err := t.readRevocationTime(request.Context())
+		if err != nil {
+			return nil, err
+		}
+		end.RevokeAt = now.Unix()
 	case "false", "":
 	default:
 		return nil, fmt.Errorf("%w: revoke is %q, expected true or false", state.ErrInvalid, revoke)

@@ -22,7 +22,7 @@ func (t *term) authorizeOpen(peer auth.Identity, request *protocol.OpenRequest) 
 		if tokenErr != nil {
 			err = errors.Join(topology.ErrRevoked, tokenErr)
 		} else if err = t.checkOnAir(request); err == nil {
-			extendedUntil := t.keys.GetTokenTime(time.Now()).Add(tokenExtension).Unix()
+			extendedUntil := t.getGatewayTime().Add(tokenExtension).Unix()
 			return right.IssuedAt.Unix(), auth.TokenExtension{ExtendedUntil: extendedUntil, TokenBitrate: right.Bitrate}, nil
 		}
 		if auth.IsPublishTokenExpired(request.Token) {
@@ -31,6 +31,14 @@ func (t *term) authorizeOpen(peer auth.Identity, request *protocol.OpenRequest) 
 	}
 	issuedAt, err = t.findIssueTime(peer, request)
 	return issuedAt, extension, err
+}
+
+// getGatewayTime returns the present as a gateway judges an extension. The relays' ticket clock keeps any lead that the
+// cluster's first relay had.
+func (t *term) getGatewayTime() time.Time {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return time.UnixMilli(max(t.getTokenTime().UnixMilli(), t.tracker.GetClusterTime(t.getElapsed())))
 }
 
 // checkOnAir returns nil if the origins report the epoch of request.PreviousGrant, and state.ErrUnavailable if they may yet.

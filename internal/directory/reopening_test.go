@@ -115,6 +115,21 @@ func TestUnusedGrantDoesNotPreventAReopeningWithAnExpiredToken(t *testing.T) {
 	})
 }
 
+func TestExtensionFollowsATicketClockThatIsAhead(t *testing.T) {
+	cluster, relay := startShop(t)
+	ticketTime := time.Now().Add(time.Hour)
+	relay.report.Store(&topology.Report{ClusterTime: ticketTime.UnixMilli(), IsClockSynchronized: true})
+	previousGrant, err := relay.OpenBroadcast(t.Context(), "shop", relay.publishToken)
+	requireNoError(t, err)
+	cluster.startOrigin("a", 0).report.Store(&topology.Report{Streams: []topology.StreamReport{{Stream: "shop", Epoch: 2}}})
+	expiredToken, keys := cluster.signExpiredToken(relay), cluster.loadKeys(topology.RoleDirectory)
+	waitUntil(t, "an extension lasts beyond the ticket clock", func() bool {
+		encoded, _ := relay.ReopenBroadcast(t.Context(), "shop", expiredToken, previousGrant)
+		grant, err := keys.VerifyGrant(encoded)
+		return err == nil && grant.ExtendedUntil > ticketTime.Unix()
+	})
+}
+
 // signExpiredToken returns relay's publish token with an expiry in the past.
 func (c *testCluster) signExpiredToken(relay *testNode) string {
 	signingKeys, err := auth.LoadSigningKeys(c.keyRoot)

@@ -78,7 +78,7 @@ func (t *Tracker) AnswerHeartbeat(replicated *state.State, role topology.Role, h
 				reply.LadderStreams = t.ladderStreams
 			}
 			reply.Loads = t.SampleLoads(node.Region)
-			reply.Loads.NextCapacityIn, reply.Loads.ClusterTime = t.nextCapacityIn, t.getClusterTime(now)
+			reply.Loads.NextCapacityIn, reply.Loads.ClusterTime = t.nextCapacityIn, t.GetClusterTime(now)
 		}
 	}
 	if authorityError != nil {

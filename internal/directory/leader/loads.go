@@ -82,9 +82,9 @@ func (t *Tracker) indexLoads(nodes []*state.Node, now time.Duration) {
 	index.cdn.NominalFillerUntil = t.loads.cdn.NominalFillerUntil
 	t.loads = index
 	if hasPreviousRelease {
-		t.loads.cdn.NominalFillerUntil = t.getClusterTime(now) + nominalFillerMargin.Milliseconds()
+		t.loads.cdn.NominalFillerUntil = t.GetClusterTime(now) + nominalFillerMargin.Milliseconds()
 	}
-	latest, committed := t.getClusterTime(now)-minUpgradeAge.Milliseconds(), index.queuedRate+index.reserveUsed
+	latest, committed := t.GetClusterTime(now)-minUpgradeAge.Milliseconds(), index.queuedRate+index.reserveUsed
 	switch {
 	case deficit == 0:
 	case index.refill >= deficit+committed:
@@ -97,8 +97,8 @@ func (t *Tracker) indexLoads(nodes []*state.Node, now time.Duration) {
 	}
 }
 
-// getClusterTime returns protocol.Loads.ClusterTime.
-func (t *Tracker) getClusterTime(now time.Duration) int64 {
+// GetClusterTime returns protocol.Loads.ClusterTime.
+func (t *Tracker) GetClusterTime(now time.Duration) int64 {
 	if t.loads.clockOffset == 0 {
 		return 0
 	}
