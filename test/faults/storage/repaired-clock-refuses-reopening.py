@@ -44,7 +44,9 @@ time.sleep(3)
 clock_offset.set_offset(harness.processes["central-0"].pid, 0)
 address = harness.allocate_address()
 harness.write_config(
-    "central-1", "relay", f"egress_mbps: 500\nrelay: {{tier: central, region: local, public_url: 'http://{address}', public_listen: '{address}'}}"
+    "central-1",
+    "relay",
+    f"egress_mbps: 500\nrelay: {{tier: central, region: local, public_url: 'http://{address}', public_listen: '{address}'}}",
 )
 harness.start_node("central-1")
 harness.wait_until_ready()
