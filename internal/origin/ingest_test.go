@@ -117,6 +117,17 @@ func TestTerminationThatTheViewLacksFencesUnattachedGrant(t *testing.T) {
 	gateway.open("shop", 4, wire.OpenAccepted)
 }
 
+func TestTerminationThatTheViewLacksEndsARunningBroadcast(t *testing.T) {
+	var source checkpointSource
+	hall := newShard(t).startHall("a", storetest.NewDisk(), func(options *origin.Options) { options.Checkpoints = &source })
+	broadcast := hall.dialIngest().open("shop", 3, wire.OpenAccepted)
+	parent := hall.subscribe("shop")
+	parent.requireState(wire.StateLive, 3)
+	source.Store(makeTermination(3))
+	broadcast.requireOutcome(wire.OpenTerminated)
+	parent.requireState(wire.StateEnded, 3)
+}
+
 func TestRepeatIsReportedAndDifferentBytesAreRefused(t *testing.T) {
 	hall := newShard(t).startHall("a", storetest.NewDisk())
 	broadcast := hall.dialIngest().open("shop", 1, wire.OpenAccepted)

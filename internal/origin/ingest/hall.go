@@ -104,6 +104,7 @@ func (h *Hall) Tick(observations Observations) history.Utilization {
 	defer h.mutex.Unlock()
 	now := h.options.Now()
 	h.table.expire(now)
+	h.applySavedTerminationsLocked()
 	h.reviewBackfillsLocked()
 	h.startEndReadsLocked(now)
 	h.requestStoredEndsLocked(observations.InputlessShows)
@@ -133,15 +134,26 @@ func (h *Hall) ApplyView(view *topology.View) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for _, name := range slices.Sorted(maps.Keys(view.Terminated)) {
-		stream := h.table.byName[name]
-		if stream == nil {
-			continue
-		}
-		if h.table.fenceBelow(stream, view.Terminated[name]+1, wire.StateEnded, h.options.Now()) {
-			h.appendLocked(stream, history.EncodeMarker(name, stream.Broadcast.Epoch, history.TerminationIndex), func(error) {})
+		if stream := h.table.byName[name]; stream != nil {
+			h.terminateLocked(stream, view.Terminated[name])
 		}
 	}
 	h.reviewBackfillsLocked()
+}
+
+// applySavedTerminationsLocked ends the broadcasts whose termination has left the bounded view before this hall saw it.
+func (h *Hall) applySavedTerminationsLocked() {
+	for _, stream := range h.table.streams {
+		if epoch := h.options.GetEndedEpoch(stream.name); stream.State.IsOnAir() && epoch >= stream.Broadcast.Epoch {
+			h.terminateLocked(stream, epoch)
+		}
+	}
+}
+
+func (h *Hall) terminateLocked(stream *streamState, highestEpoch uint32) {
+	if h.table.fenceBelow(stream, highestEpoch+1, wire.StateEnded, h.options.Now()) {
+		h.appendLocked(stream, history.EncodeMarker(stream.name, stream.Broadcast.Epoch, history.TerminationIndex), func(error) {})
+	}
 }
 
 // ApplyRepairedRecord applies a takeover, an end or a segment that only the peer hall was told of, once it is durable here.
