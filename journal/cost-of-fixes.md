@@ -71,3 +71,15 @@ the guest waited 550 to 1,350 s for its host's CPUs, and most runs were void. In
 | `site-uplink` | void; void; **fail**: 7 missed segments | void; **fail**: 13 missed segments; pass |
 
 `vokalo plan` predicts 3,191 node-seconds for `flash-sale` with 547cd82 and with the fixes.
+
+## Waits for higher bitrates
+
+db7ed079 added two waits to [the promises](../docs/promises.md#higher-bitrates-on-a-stream-with-viewers). A model that had not written it read the code and its tests, and measured nothing.
+Both are costs of [a fix](bugs/higher-bitrate-reconnect-queues-viewers.md): 547cd82 accepted such a broadcaster at once, and queued admitted viewers, although the earlier one was still there or about to resume.
+
+| Wait | Who waits | Bound |
+| --- | --- | --- |
+| Until the stream has been interrupted for 4 s | A reconnect whose viewers would not fit. Its viewers have no video meanwhile, unless the earlier broadcaster resumes | A refusal does not restart the 4 s. The hint is 2 s, so the acceptance can come about 6 s after the interruption |
+| Until every relay has reported to a new leader | Any rise of a rendition's bitrate, also one that fits, and so a stock encoder's reopening, whose stream then pauses as it does while the directory is down | 5 s from the election, and a hint. It is that long only if some relay does not report |
+
+A reconnect at the same bitrates waits for neither.

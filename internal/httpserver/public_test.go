@@ -11,6 +11,7 @@ import (
 	"os"
 	"runtime"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -524,4 +525,32 @@ func TestJoinsBeyondTheHandshakeRateAreLeftInTheKernel(t *testing.T) {
 	}
 	s.restoreBudget()
 	expectStatus(t, s.dial(EntryPort), "/", http.StatusOK)
+}
+
+// This is a known issue: a hint needs a handshake.
+func TestJoinsBeyondTheHandshakeRateGetAHint(t *testing.T) {
+	t.Parallel()
+	const joinCount, answerTimeout = 50, 3 * time.Second
+	s := startPublicServer(t, true, func(options *PublicOptions) { options.Headroom.CoreCount = 0.001 })
+	var hintCount atomic.Int64
+	var joins sync.WaitGroup
+	for range joinCount {
+		joins.Go(func() {
+			deadline := time.Now().Add(answerTimeout)
+			conn, err := tls.DialWithDialer(&net.Dialer{Deadline: deadline}, "tcp", s.addresses[EntryPort], &tls.Config{InsecureSkipVerify: true})
+			if err != nil {
+				return
+			}
+			defer conn.Close()
+			conn.SetDeadline(deadline)
+			if response, _, err := fetchResponse(conn, "/queued"); err == nil && response.Header.Get("Retry-After") != "" {
+				hintCount.Add(1)
+			} else if err == nil {
+				t.Errorf("a join got status %d without Retry-After", response.StatusCode)
+			}
+		})
+	}
+	if joins.Wait(); hintCount.Load() < joinCount {
+		t.Skipf("expected failure: %d of %d joins got a hint within %v", hintCount.Load(), joinCount, answerTimeout)
+	}
 }

@@ -20,4 +20,4 @@ A first version began only at an expiry and changed nothing, since the queue ove
 
 **Still open:** A hint needs a handshake, so a join beyond the handshake rate gets none. Its client retries by its own backoff.
 
-**Tests:** `TestJoinsBeyondTheHandshakeRateAreLeftInTheKernel` fails without the fix. `TestJoinsAreInExcessFromADropUntilTheQueueStaysShort`.
+**Tests:** `TestJoinsBeyondTheHandshakeRateAreLeftInTheKernel` fails without the fix. `TestJoinsAreInExcessFromADropUntilTheQueueStaysShort`. `TestJoinsBeyondTheHandshakeRateGetAHint` is skipped while the open case is there.

@@ -12,3 +12,14 @@
 **Fix:** The two files that the table names remove one cause each. Showing a stored segment again needs either a hall that reads its disk for the live cache, or a gateway that delays the ack; neither was tried.
 
 **Tests:** `TestKnownIssues` in `internal/lab/deterministic` reports each as skipped while it is there. The site cut has only its seed.
+
+**Review of the seeds:** d3f069f7 and 45aefa9d moved the first seed of two cases, since fixes had made their misses rarer. A model that had written neither checked them on d20cf33b.
+The scenarios, the allowances and the check for further violations are unchanged, so the test is as strict. It shows that an issue exists, and not how often.
+
+| Case | Seeds run | Seeds with misses | The test's seeds |
+| --- | --- | --- | --- |
+| The failover | 0 to 19 | 8, 10 and 12 to 17, with 1 to 179 each | 13 to 16, all with misses |
+| Both halls | 16 to 23 | 19 with 6, and 21 with 29 | 18 to 21 |
+| A link at a tenth | 0 to 19 | 10 and 18, with one beyond the allowance each | 0 to 3, which no longer show it |
+
+No run had a violation of another kind; dropped sessions were not counted in seeds 0 to 3 of the last case. The misses were not traced again.

@@ -16,7 +16,8 @@ const (
 
 // runSurgeOnHost offers joinsPerTick viewers to each relay for 20 s. They share their cores with otherCores of other work,
 // which gets only what they leave. It returns the most cores that the relays have needed together.
-func runSurgeOnHost(c *testCluster, viewerCores, otherCores float64, joinsPerTick int) (peakCores float64) {
+// With isIsolated, each relay is in its own PID namespace.
+func runSurgeOnHost(c *testCluster, viewerCores, otherCores float64, joinsPerTick int, isIsolated bool) (peakCores float64) {
 	samples := make([]resource.Sample, hostRelayCount)
 	for range 80 {
 		var cores [hostRelayCount]float64
@@ -31,7 +32,9 @@ func runSurgeOnHost(c *testCluster, viewerCores, otherCores float64, joinsPerTic
 			sample.At, sample.CoreLimit, sample.CoreCount = c.now, 1, hostCoreCount
 			sample.CPUTime += time.Duration(cores[index] * float64(TickInterval))
 			sample.ForeignTime += time.Duration((min(totalCores+otherCores, hostCoreCount) - cores[index]) * float64(TickInterval))
-			sample.Siblings = resource.Siblings{Count: hostRelayCount - 1, Cores: totalCores - cores[index]}
+			if !isIsolated {
+				sample.Siblings = resource.Siblings{Count: hostRelayCount - 1, Cores: totalCores - cores[index]}
+			}
 			relay.Tick(c.now, &ledger.Evidence{Resources: *sample})
 			for range joinsPerTick {
 				relay.AdmitViewer(c.now, &ViewerRequest{Client: forStar(Client{Pinned: true}), Rates: testRates})
@@ -46,7 +49,7 @@ func TestRelaysOfOneHostQueueNewcomersBeforeItIsSaturated(t *testing.T) {
 	for _, joinsPerTick := range []int{5, 12} {
 		c := newTestCluster(hostRelayCount, 1)
 		// The links hold viewers for over 4 cores.
-		share := (runSurgeOnHost(c, 200e-6, otherCores, joinsPerTick) + otherCores) / hostCoreCount
+		share := (runSurgeOnHost(c, 200e-6, otherCores, joinsPerTick, false) + otherCores) / hostCoreCount
 		if share < 0.75 || share > 0.9 {
 			t.Errorf("at %d joins per tick, %.2f of the host was needed, expected 0.75 to 0.9", joinsPerTick, share)
 		}
@@ -60,10 +63,53 @@ func TestRelaysOfOneHostQueueNewcomersBeforeItIsSaturated(t *testing.T) {
 
 func TestBatchWorkOnTheHostQueuesNobody(t *testing.T) {
 	c := newTestCluster(hostRelayCount, 1)
-	runSurgeOnHost(c, 25e-6, hostCoreCount, 10)
+	runSurgeOnHost(c, 25e-6, hostCoreCount, 10, false)
 	for id, relay := range c.relays {
 		if count := relay.countClients(); count != 800 {
 			t.Errorf("%s has admitted %d viewers, expected all 800", id, count)
 		}
+	}
+}
+
+// These are known issues. Admitted viewers miss segments once the relays need more cores than the host has.
+func TestSurgeNeverSaturatesAHost(t *testing.T) {
+	const otherCores = 0.2
+	for name, test := range map[string]struct {
+		joinsPerTick int
+		isIsolated   bool
+	}{
+		"relays in separate containers": {5, true},
+		"the host fills within 3 s":     {40, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			peakCores := runSurgeOnHost(newTestCluster(hostRelayCount, 1), 200e-6, otherCores, test.joinsPerTick, test.isIsolated)
+			if share := (peakCores + otherCores) / hostCoreCount; share > 1 {
+				t.Skipf("expected failure: %.2f of the host was needed, expected at most 1", share)
+			}
+		})
+	}
+}
+
+// This is a known issue: a relay keeps too little CPU back for this, and no other relay has capacity for its viewers.
+func TestFullRelayFitsACPUThatSlowsByAThird(t *testing.T) {
+	const coreLimit, viewerCores = 0.05, 100e-6
+	c, sample := newTestCluster(1, 1), resource.Sample{CoreLimit: coreLimit}
+	relay := c.relays["edge-0"]
+	runAtSpeed := func(speed float64) (neededShare float64) {
+		for range 1000 {
+			neededShare = (idleRelayCores + viewerCores*float64(relay.countClients())) / speed / coreLimit
+			sample.At = c.now
+			sample.CPUTime += time.Duration(min(neededShare, 1) * coreLimit * float64(TickInterval))
+			c.evidence.Resources = sample
+			relay.AdmitViewer(c.now, &ViewerRequest{Client: forStar(Client{}), Rates: testRates})
+			c.tick()
+		}
+		return neededShare
+	}
+	if share := runAtSpeed(1); share < 0.5 || share > 0.85 {
+		t.Fatalf("the full relay needs %.2f of its CPU, expected 0.5 to 0.85", share)
+	}
+	if share := runAtSpeed(2.0 / 3); share > 1 {
+		t.Skipf("expected failure: the relay needs %.2f of the slower CPU, expected at most 1", share)
 	}
 }
