@@ -114,7 +114,8 @@ type broadcaster struct {
 	sentCount     int             // chunks of backlog that the current epoch has taken
 	refusedLayout *media.Layout   // the latest that removeDerived has replaced
 
-	discontinuityNumber uint64 // media.Numbers.Discontinuity of current; 0 until the first epoch is open
+	discontinuityNumber          uint64 // media.Numbers.Discontinuity of current; 0 until the first epoch is open
+	suspendedDiscontinuityNumber uint64
 	// numberOffset is added to the packager's media.Numbers.Sequence, modulo 2^64. It continues the previous input's
 	// numbers, and counts the segments that restartSegment has added.
 	numberOffset uint64
@@ -264,7 +265,7 @@ func (b *broadcaster) startEpoch(firstSegment []media.Chunk) (err error) {
 		return err
 	}
 	if previous.publisher != nil {
-		b.suspended = previous
+		b.suspended, b.suspendedDiscontinuityNumber = previous, b.discontinuityNumber
 		b.logger.Info("reopening the broadcast", "reason", reason)
 		if previous.layout != next.layout {
 			b.discontinuityNumber++

@@ -122,16 +122,16 @@ func (b *broadcaster) storeRemainder(ctx context.Context) error {
 	return b.newRemainderError()
 }
 
-// extendSuspendedEpoch stores a backlog that gets no epoch of its own in the previous one, as far as it has the same layout
-// and is within the token's bitrate. A backfill is never shown, so its bitrates are limited only within each segment.
+// extendSuspendedEpoch stores a backlog that gets no epoch of its own in the previous one, as far as it can be converted to
+// that layout and is within the token's bitrate. A backfill is never shown, so its bitrates are limited only within each segment.
 func (b *broadcaster) extendSuspendedEpoch(ctx context.Context) (err error) {
 	unopened, extension := b.current, &b.current
 	defer func() { b.current = unopened }()
-	b.current, b.needsAnchor = b.suspended, true
+	b.current, b.discontinuityNumber, b.needsAnchor = b.suspended, b.suspendedDiscontinuityNumber, true
 	if extension.publisher, err = extension.publisher.extendEpoch(); err != nil {
 		return err
 	}
-	tokenLimiter := extension.newLimitLimiter()
+	tokenLimiter, conversionErr := extension.newLimitLimiter(), media.ConvertChunks(b.backlog, extension.layout)
 	for err == nil && b.sentCount < len(b.backlog) && b.backlog[b.sentCount].Layout == extension.layout {
 		chunk := &b.backlog[b.sentCount]
 		if b.sentCount == 0 {
@@ -145,7 +145,7 @@ func (b *broadcaster) extendSuspendedEpoch(ctx context.Context) (err error) {
 			err = b.restartSegment(b.getFirstSegment())
 		}
 	}
-	return errors.Join(err, b.closeSegment(), extension.publisher.Suspend(ctx))
+	return errors.Join(conversionErr, err, b.closeSegment(), extension.publisher.Suspend(ctx))
 }
 
 // delayContinuation returns publisher after continuationDelay, unless the halls have fenced it by then. A successor ends

@@ -1,6 +1,8 @@
 package encoder
 
 import (
+	"bytes"
+	"encoding/hex"
 	"io"
 	"strings"
 	"testing"
@@ -65,6 +67,43 @@ func TestFencedRemainderIsStoredInThePreviousEpoch(t *testing.T) {
 		if err != nil || (end-runDuration).Abs() > 50*time.Millisecond || len(run.epochs[1].segments) > 0 || run.epochs[0].ended {
 			t.Errorf("%d bit/s: got error %v with %v in the first epoch, expected none and %v, and no end", bitrate, err, end, runDuration)
 		}
+	}
+}
+
+func TestFencedRemainderOfAnotherResolutionIsStoredInThePreviousEpoch(t *testing.T) {
+	const changeTime = 10 * time.Second
+	record, _ := hex.DecodeString("0142c00dffe100176742c00dda05067e7c0440000003004000000f03c50aa801000468ce0fc8") // 320x180
+	config, err := media.ParseVideoConfig(record, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	run, pictureCount := newReopeningRun(nil), 0
+	run.continuationErr, run.modify = client.ErrSuperseded, func(sample *media.Sample) (time.Duration, error) {
+		if sample.Config.Kind == media.Video {
+			if pictureCount++; sample.DecodeTime >= changeTime-time.Millisecond {
+				sample.Config = config
+			}
+		}
+		return sample.DecodeTime, nil
+	}
+	if err := run.publish(t); err != nil {
+		t.Fatal(err)
+	}
+	first, _ := media.ParsePayload(run.epochs[0].segments[0].Payload)
+	parameterSets := media.InsertParameterSets(config, nil)
+	for index, stored := range run.epochs[0].segments {
+		payload, _ := media.ParsePayload(stored.Payload)
+		expected := media.Numbers{Sequence: first.Numbers.Sequence + uint64(index), Discontinuity: first.Numbers.Discontinuity}
+		if !bytes.Equal(payload.Init, first.Init) || payload.Numbers != expected {
+			t.Errorf("segment %d has the numbers %+v, expected %+v and the epoch's moov", index, payload.Numbers, expected)
+		}
+		if isChanged := payload.StartTime >= changeTime-time.Millisecond; stored.Independent && bytes.Contains(payload.Fragments, parameterSets) != isChanged {
+			t.Errorf("the keyframe at %v has the wrong parameter sets", payload.StartTime)
+		}
+		pictureCount -= media.CountVideoFrames(payload.Fragments)
+	}
+	if pictureCount != 0 {
+		t.Errorf("%d pictures are not stored", pictureCount)
 	}
 }
 

@@ -24,12 +24,12 @@ def publish_tags(tags: list[Tag], relay: str) -> None:
     client.stop_publishing()
 
 
-def run_restart(second_relay: str, changes_resolution: bool = False) -> tuple[bool, bool]:
+def run_restart(second_relay: str, trigger: str = "") -> tuple[bool, bool]:
     """Returns whether the last picture of the first connection, and that of the second, is stored. CONTROL=1 leaves the pause out."""
     noise = ",noise=alls=30:allf=t:enable='gte(t,4)'"
     first = read_tags(encode_media("first.flv", 9, "-crf", "26", size="160x90", video_filter=noise))
-    if changes_resolution:
-        first = encode_resolution_change(5, 4)
+    if trigger:
+        first = encode_resolution_change(5, 4, *{"resolution": [], "audio": ["-ar", "44100"]}[trigger])
     second = read_tags(encode_media("next.flv", 16, "-b:v", "150k", size="160x90"))
     deploy_cluster()
     publish_tags([], second_relay)  # a relay needs the directory for its first check of a token
