@@ -8,7 +8,7 @@
 
 **Fix:** The packager keeps the current group of pictures and, if `frame_num` shows that the returning picture continues it, sends the group again, 0.1 ms a picture. A first attempt [spent the encoder's burst allowance](still-picture-spends-burst-allowance.md) on that, and was undone. The adapter now counts the encoder's own bytes separately, and only those raise the declaration or meet the token's limit. When the repeated ones exhaust the gateway's burst, it opens another epoch with the same declaration, which has a new burst and is never refused for capacity. That needs no change of the protocol, so it works through gateways of 547cd82. In 14 inputs, ffmpeg decoded every picture to the input's checksum.
 
-Still dropped: those while the directory is down, [since the stream would stop](repeated-pictures-without-budget.md); groups above 4 s of the declared bitrate, since the origins hide a stream that is 10 s ahead; pictures that were only late; and those after a gap of whole keyframe intervals, where lost pictures leave the same slice headers.
+Those while the directory is down were [fixed later](slide-change-without-directory.md). Still dropped: groups above 4 s of the declared bitrate, since the origins hide a stream that is 10 s ahead; pictures that were only late; and those after a gap of whole keyframe intervals, where lost pictures leave the same slice headers.
 
 Skipped non-reference pictures would keep the references, but H.264 forbids two in a row with `pic_order_cnt_type` 2, and the other types have no free order counts. Without repeats, every browser stalls while the video is away.
 

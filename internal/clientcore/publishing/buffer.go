@@ -101,6 +101,11 @@ func (b *resendBuffer) countComplete() int {
 	return count
 }
 
+// hasLiveBacklog reports whether a new connection could send a complete segment live.
+func (b *resendBuffer) hasLiveBacklog() bool {
+	return slices.ContainsFunc(b.segments[:b.countComplete()], func(s bufferedSegment) bool { return !s.isSkipped })
+}
+
 // applyStatus updates b and cursor, and returns the segments that are acknowledged for the first time.
 func (b *resendBuffer) applyStatus(status *wire.IngestStatus, cursor *sendCursor) (acked wire.IndexRanges) {
 	for index := range status.Acked.All {

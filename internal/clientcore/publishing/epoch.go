@@ -1,7 +1,6 @@
 package publishing
 
 import (
-	"slices"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/clientcore/race"
@@ -48,10 +47,10 @@ func (e *epoch) isOnAir() bool {
 
 // getHandoverTimeout returns how long e stays on air after its last chunk.
 func (e *epoch) getHandoverTimeout() time.Duration {
-	switch unacked := e.buffer.segments[:e.CountUnacked()]; {
-	case len(unacked) == 0 || e.state == stateFinished:
+	switch {
+	case e.CountUnacked() == 0 || e.state == stateFinished:
 		return 0
-	case !slices.ContainsFunc(unacked, func(buffered bufferedSegment) bool { return !buffered.isSkipped }):
+	case !e.buffer.hasLiveBacklog():
 		return storedHandoverTimeout
 	}
 	return max(handoverTimeout, 2*wire.IngestSilenceTimeout+e.latency.GetSetupTime(&race.Attempt{}))

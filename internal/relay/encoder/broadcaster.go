@@ -36,6 +36,7 @@ type epochPublisher interface {
 	PrepareWithdrawal(context.Context, []client.Rendition) error
 	CancelLadder()
 	SwitchLadder() error
+	Reconnect()
 	Suspend(context.Context) error
 	Close(context.Context) error
 	Err() error
@@ -189,10 +190,13 @@ func (b *broadcaster) sendBacklog(wait time.Duration) error {
 		if b.current.layout != chunk.Layout || b.current.outgrown {
 			// The next declaration is measured on a whole segment.
 			first := b.getFirstSegment()
-			if first == nil || b.inputLost {
+			reopen := b.startEpoch
+			if first != nil && b.canRenewBurst(chunk) {
+				reopen = b.renewBurst
+			} else if first == nil || b.inputLost {
 				return nil
 			}
-			if err := b.startEpoch(first); err != nil {
+			if err := reopen(first); err != nil {
 				return err
 			}
 		} else if err := b.writeChunk(chunk); err != nil {

@@ -7,7 +7,8 @@ import (
 
 // After a still picture the packager sends its group of pictures again. Those bytes are not the encoder's, so they neither
 // raise its declaration nor count towards its token's bitrate. If they exhaust the gateway's burst allowance, the
-// broadcast continues in another epoch with the same declaration, which is never refused for capacity.
+// broadcast continues in another epoch with the same declaration, which is never refused for capacity. Without the
+// directory it continues on another connection of the same epoch.
 
 // resetLimiters follows each change of the current declaration.
 func (b *broadcaster) resetLimiters() {
@@ -23,16 +24,27 @@ func (b *broadcaster) getBurstSize(renditionIndex int) int {
 	return int(b.burstSizes[renditionIndex].Load())
 }
 
-// getBurstCount is media.Packager.GetBurstCount. A second burst is a second epoch, and the first may need one once the
-// encoder uses its own. Without the directory, the stream would stop there.
+// getBurstCount is media.Packager.GetBurstCount. A second burst is a second epoch, at which a broadcaster that does not
+// know the directory's state could stop.
 func (b *broadcaster) getBurstCount() int {
-	switch isReachable := b.options.IsDirectoryReachable; {
-	case isReachable == nil:
+	if b.options.IsDirectoryReachable == nil {
 		return 1
-	case isReachable():
-		return media.MaxBurstCount
 	}
-	return 0
+	return media.MaxBurstCount
+}
+
+// canRenewBurst reports whether next lacks only a new burst allowance, and another epoch would wait for the directory.
+func (b *broadcaster) canRenewBurst(next *media.Chunk) bool {
+	isReachable := b.options.IsDirectoryReachable
+	return b.current.layout == next.Layout && b.current.keepsDeclaration && isReachable != nil && !isReachable()
+}
+
+// renewBurst continues the current epoch on a new connection, with what closeSegment has left of firstSegment.
+func (b *broadcaster) renewBurst(firstSegment []media.Chunk) error {
+	current := &b.current
+	current.publisher.Reconnect()
+	current.limiter, current.hasChunk, current.outgrown, current.keepsDeclaration = current.newLimiter(), false, false, false
+	return b.restartSegment(firstSegment)
 }
 
 // chargeChunk reports whether chunk fits e, and otherwise marks e as outgrown.

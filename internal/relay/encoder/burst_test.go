@@ -39,7 +39,11 @@ func TestRepeatedPicturesNeitherRaiseTheDeclarationNorAreLost(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			run := newStillPictureRun(bitrate, test.groupSize, test.returningSize)
-			run.requireContinuity(t, test.expectedEpochCount) // a dropped picture is an error
+			run.options.IsDirectoryReachable = func() bool { return false }
+			run.requireContinuity(t, 1) // a dropped picture is an error
+
+			run = newStillPictureRun(bitrate, test.groupSize, test.returningSize)
+			run.requireContinuity(t, test.expectedEpochCount)
 			for index, epoch := range run.epochs {
 				if actual := epoch.renditions[0].Bitrate; actual != bitrate {
 					t.Errorf("epoch %d declares %d bit/s, expected %d", index, actual, bitrate)

@@ -60,6 +60,12 @@ func (e *fakeEpoch) extendEpoch() (epochPublisher, error) {
 	return e, nil
 }
 
+func (e *fakeEpoch) Reconnect() {
+	if e.next.Offset == 0 { // an open segment is sent again
+		e.limiter = wire.NewBitrateLimiter(e.renditions)
+	}
+}
+
 func (e *fakeEpoch) CancelLadder()       {}
 func (e *fakeEpoch) SwitchLadder() error { return client.ErrNoLadder }
 

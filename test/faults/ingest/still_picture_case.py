@@ -2,17 +2,33 @@
 
 import time
 
-from ingest_harness import deploy_cluster, encode_media, export_segments, parse_samples, report_verdict
+from ingest_harness import (
+    REPLICAS,
+    deploy_cluster,
+    encode_media,
+    export_segments,
+    parse_samples,
+    pause_process,
+    processes,
+    read_log,
+    report_verdict,
+    start_thread,
+    wait_until,
+)
 from rtmp_client import RtmpClient, is_picture, read_tags
 
 
-def judge_still_picture(start: float, end: float, keyframe_interval: int) -> None:
+def judge_still_picture(start: float, end: float, keyframe_interval: int, pauses_directory: bool = False) -> None:
     options = ["-vsync", "vfr", "-preset", "veryfast", "-bf", "0", "-sc_threshold", "0", "-max_interleave_delta", "0"]
     video_filter = f",select='not(between(t,{start},{end}))'"
     tags = read_tags(encode_media("input.flv", 12, *options, "-g", str(keyframe_interval), video_filter=video_filter))
     deploy_cluster()
     client = RtmpClient().start_publishing("shop")
-    client.send_tags(tags)
+    client.send_tags(tag for tag in tags if tag.timestamp_ms < 5000)
+    wait_until(lambda: "broadcast opened" in read_log("central-0"), "admission of the broadcast")
+    for node_id in REPLICAS if pauses_directory else ():
+        start_thread(pause_process, processes[node_id], 9)
+    client.send_tags(tag for tag in tags if tag.timestamp_ms >= 5000)
     client.stop_publishing()
     time.sleep(3)
     stored = {sample.data[-12:] for segment in export_segments("shop") for sample in parse_samples(segment.payload)}
