@@ -11,7 +11,6 @@ Models testing the fixes left these. None has a script. "Read" means that it com
 - ffmpeg reports an overlap of one or two frames in a replay of a show whose encoder with B-frames reconnected.
 - `ingest/long-fragments-block-site.py` failed once on cores that other clusters shared, where its relays lost their leases.
 - An HLS surge caused `upstream_short` and one to three misses with the halls' egress half used. `history/audit`'s `churn` had two misses after a loss of three edges.
-- A takeover right after an RTMP stop lost the last segment.
 - A show that closely followed another during a restore merged with it.
 - In a full cluster, a show that outgrows its declared bitrate goes off air and queues.
 - Seeds 612, 820 and 826 failed on f8bfb62, seed 130 on 336f294, and seed 34 on 964a2812. Any change of timing moves such failures to other seeds.

@@ -32,6 +32,9 @@ func (m *Machine) startBackfill(now time.Duration) {
 // retireEpoch stops e, and makes it a backfill if it has segments that the cluster may still take.
 func (s *Show) retireEpoch(now time.Duration, e *epoch) {
 	e.Stop()
+	if incomplete := e.buffer.segments[e.CountUnacked():]; len(incomplete) > 0 {
+		e.incompleteChunks = incomplete[0].chunks
+	}
 	if e.CountUnacked() == 0 || e.current == nil || e.refusal != nil && e.refusal.Code != wire.CodeSuperseded {
 		s.discardEpoch(e)
 		return

@@ -80,3 +80,16 @@ func NewBackfill(config Config, backlog Backlog, driver Driver, observer ShowObs
 	}
 	return s
 }
+
+// ContinueTimeline makes the next chunk of s follow the last one of previous, which has left the air, also within a
+// segment. s must be a new backfill of previous.DescribeBacklog.
+func (s *Show) ContinueTimeline(previous *Show) {
+	source, m := previous.current, s.current.Machine
+	if source.offset > 0 && source.incompleteChunks == nil {
+		return
+	}
+	m.anchor, m.offset = source.anchor, source.offset
+	for _, chunk := range source.incompleteChunks {
+		m.buffer.addChunk(m.anchor.Index, chunk, false)
+	}
+}

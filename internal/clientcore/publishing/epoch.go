@@ -37,6 +37,8 @@ type epoch struct {
 	isRefused     bool
 	refusingRelay string
 	refusal       *wire.Refusal // of OnFinish
+
+	incompleteChunks []bufferedChunk // of the segment during which it left the air
 }
 
 func (e *epoch) getRenditions() []segment.Rendition { return e.config.Request.Broadcast.Renditions }

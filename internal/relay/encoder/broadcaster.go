@@ -100,6 +100,9 @@ type broadcaster struct {
 
 	remainder *pendingRemainder // nil unless the input has ended during a reopening
 
+	readsAfterTakeover bool      // see takeoverReadTime
+	takeover           *takeover // nil unless it does so now
+
 	storage    storageLedger
 	burstSizes [segment.MaxRenditions]atomic.Int64 // see getBurstSize
 
@@ -134,7 +137,11 @@ func (b *broadcaster) addChunk(ctx context.Context, packaged packagedChunk) erro
 		}
 	}
 	delay := b.clock.getDelay(end, time.Now(), b.options.Recorded)
-	if delay > 0 {
+	if b.takeover != nil {
+		if err := b.takeover.chargeChunk(&packaged); err != nil {
+			return err
+		}
+	} else if delay > 0 {
 		select {
 		case <-time.After(delay):
 		case <-ctx.Done():
@@ -193,7 +200,7 @@ func (b *broadcaster) sendBacklog(wait time.Duration) error {
 			reopen := b.startEpoch
 			if first != nil && b.canRenewBurst(chunk) {
 				reopen = b.renewBurst
-			} else if first == nil || b.inputLost {
+			} else if first == nil || b.inputLost || b.takeover != nil {
 				return nil
 			}
 			if err := reopen(first); err != nil {
@@ -207,7 +214,6 @@ func (b *broadcaster) sendBacklog(wait time.Duration) error {
 }
 
 func (b *broadcaster) writeChunk(chunk *media.Chunk) error {
-	publisher := b.current.publisher
 	if chunk.Offset == 0 {
 		if err := b.startSegment(chunk); err != nil {
 			return err
@@ -220,7 +226,7 @@ func (b *broadcaster) writeChunk(chunk *media.Chunk) error {
 	if b.isStoredOnly {
 		written.Delay = wire.IngestLiveWindow
 	}
-	err := publisher.Write(written)
+	err := b.writeToPublisher(written)
 	b.sentCount++
 	if chunk.EndsSegment() {
 		b.storage.addSegment(chunk.Offset + chunk.Duration)
@@ -248,7 +254,8 @@ func (b *broadcaster) startSegment(first *media.Chunk) error {
 		return nil
 	}
 	b.needsAnchor = false
-	return b.current.publisher.RestartTimeline(b.clock.getCaptureTime(first.StartTime, now))
+	captureTime := b.clock.getCaptureTime(first.StartTime, now)
+	return b.callPublisher(func(publisher epochPublisher) error { return publisher.RestartTimeline(captureTime) })
 }
 
 // startEpoch begins to replace the current epoch with one that fits firstSegment.

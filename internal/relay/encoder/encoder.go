@@ -129,13 +129,14 @@ func (b *broadcaster) finishInput(ctx context.Context, err error) error {
 // readSource returns the error that ended the input or the broadcast.
 func (b *broadcaster) readSource(ctx context.Context, source *watchedSource) error {
 	packager := media.Packager{SequenceNumber: media.ComputeFirstSequenceNumber(time.Now()), GetBurstSize: b.getBurstSize, GetBurstCount: b.getBurstCount}
+	b.readsAfterTakeover = !b.options.ConfirmsStorage && !b.options.Recorded // any other sender learns of the loss
 	sender := b.startSender(ctx, &packager)
 	err := b.callGuarded(func() error { return packageSource(ctx, source, &packager, sender) })
 	if err = cmp.Or(sender.close(), err); err == io.EOF {
 		err = cmp.Or(b.callGuarded(b.sendRemainder), err)
 	}
 	b.storage.droppedFrames = packager.CountDroppedFrames()
-	return err
+	return b.finishTakeover(err)
 }
 
 // callGuarded returns the error of call. A panic is logged and returned, so that it ends only this broadcast.

@@ -40,7 +40,8 @@ type fakeEpoch struct {
 	continuedEpoch  uint32
 	firstWrittenAt  time.Time
 	err             error
-	isExtended      bool // each further segment has its own burst allowance
+	supersededAt    time.Time // zero if never
+	isExtended      bool      // each further segment has its own burst allowance
 }
 
 // settleFunc reports a complete segment as acknowledged or lost. nil acknowledges it at once.
@@ -88,6 +89,9 @@ func (e *fakeEpoch) RestartTimeline(captureTime time.Time) error {
 }
 
 func (e *fakeEpoch) Write(c client.Chunk) error {
+	if !e.supersededAt.IsZero() && time.Now().After(e.supersededAt) && !e.isExtended {
+		return client.ErrSuperseded
+	}
 	chunk := e.next
 	chunk.Duration, chunk.BeforeKeyframe, chunk.Last, chunk.Parts = c.Duration, c.BeforeKeyframe, c.Last, c.Parts
 	e.next.Anchor, e.next.Offset = chunk.GetNextPosition()
@@ -124,6 +128,7 @@ type testRun struct {
 	options         Options
 	openDelay       time.Duration
 	reopensAt       time.Duration // from the start; no epoch after the first opens earlier
+	supersededAt    time.Duration // from the start; 0 means never
 	continuationErr error         // Err of an epoch with Continues
 	duration        time.Duration // 0 means runDuration
 	isFull          bool          // every epoch after the first is queued
@@ -188,6 +193,9 @@ func (r *testRun) publish(t *testing.T) (err error) {
 				clock: wire.NewMediaClock(time.Now()), cutter: segment.NewCutter(broadcast), suspendErr: r.suspendErr, onEvent: options.OnEvent,
 				firstNumber: r.firstNumber, settleSegment: r.settleSegment, continuedEpoch: options.Continues,
 			})
+			if r.supersededAt > 0 {
+				r.epochs[len(r.epochs)-1].supersededAt = r.start.Add(r.supersededAt)
+			}
 			if options.Continues != 0 {
 				r.epochs[len(r.epochs)-1].err = r.continuationErr
 			}

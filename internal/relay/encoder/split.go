@@ -21,7 +21,7 @@ func (b *broadcaster) closeSegment() error {
 	}
 	b.storage.addSegment(b.backlog[b.sentCount].Offset)
 	emptyParts := make([][]byte, len(b.backlog[0].Parts))
-	return b.current.publisher.Write(client.Chunk{Duration: closingDuration, Last: true, Parts: emptyParts})
+	return b.writeToPublisher(client.Chunk{Duration: closingDuration, Last: true, Parts: emptyParts})
 }
 
 // restartSegment makes a segment of what closeSegment has left of chunks, which is the backlog's first segment.

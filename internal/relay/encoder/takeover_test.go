@@ -1,0 +1,39 @@
+package encoder
+
+import (
+	"testing"
+	"time"
+
+	"github.com/vokalo-live/vokalo/client"
+	"github.com/vokalo-live/vokalo/internal/media"
+)
+
+func sumStoredDuration(e *fakeEpoch) (sum time.Duration) {
+	for _, stored := range e.segments {
+		sum += stored.Duration
+	}
+	return sum
+}
+
+func TestInputThatEndedBeforeATakeoverIsStoredWhole(t *testing.T) {
+	for name, run := range map[string]*testRun{
+		"unread": {supersededAt: runDuration - 250*time.Millisecond},
+		"paced":  {supersededAt: 5500 * time.Millisecond, modify: arriveAtOnce},
+	} {
+		err := run.publish(t)
+		if stored := sumStoredDuration(run.epochs[0]); err != client.ErrSuperseded || len(run.epochs) != 1 || (stored-runDuration).Abs() > 50*time.Millisecond {
+			t.Errorf("%s: got error %v, %d epochs and %v stored; expected ErrSuperseded, 1 and %v", name, err, len(run.epochs), stored, runDuration)
+		}
+	}
+}
+
+func TestRunningInputStopsAfterATakeover(t *testing.T) {
+	const supersededAt = 5500 * time.Millisecond
+	for name, modify := range map[string]func(*media.Sample) (time.Duration, error){"steady": nil, "outgrown": padVideo(supersededAt+100*time.Millisecond, 20_000_000)} {
+		run := &testRun{supersededAt: supersededAt, modify: modify}
+		err := run.publish(t)
+		if stored := sumStoredDuration(run.epochs[0]); err != client.ErrSuperseded || len(run.epochs) != 1 || stored > supersededAt || run.elapsed > supersededAt+time.Second {
+			t.Errorf("%s: got error %v after %v, %d epochs and %v stored; expected ErrSuperseded within 1 s, 1 and nothing later", name, err, run.elapsed, len(run.epochs), stored)
+		}
+	}
+}
