@@ -10,6 +10,7 @@
 The capture time would show a pause only against the epoch's first segment, which such a relay lacks. A gateway that rewrote the numbers would store other bytes than it acknowledges.
 One attempt was built and not kept: a relay whose numbers were above the payload's kept its players instead of answering 410. Both cases then passed,
 but the fall came at the player's next change of relay instead (1023 to 1017, and 1020 to 1015), where nothing announces it.
+A gateway could refuse a segment whose number is too low. That was not built: the Go clients of 5e76e0c and 65937c9 do not know `first_number`, so their broadcasts would end, and a pause would end one too.
 A fix needs an offset for each segment that both halls agree on, beside the payload, which changes the links and the log.
 
 **Tests:** `test/faults/access/native-publisher-breaks-hls-numbers.py` is expected to fail, also with `TRIGGER=pause`.

@@ -12,6 +12,8 @@ Those while the directory is down were [fixed later](slide-change-without-direct
 
 Skipped non-reference pictures would keep the references, but H.264 forbids two in a row with `pic_order_cnt_type` 2, and the other types have no free order counts. Without repeats, every browser stalls while the video is away.
 
+One more attempt was built and not kept: no keyframe is repeated for 11 s if the group is too large to be sent again. `KEYFRAME_INTERVAL=300` then stored every picture. But with a still picture of 10 s, Chromium stalled and never played 6.9 s of the audio natively, and 5.3 s through hls.js, against none without the change (one run each). That loses more live media than the 1.3 s of pictures that it stores, and a stopped camera cannot be told from a still picture.
+
 **Cost:** Up to 4 MiB for each video track. Viewers get the group twice, in one segment. The further epoch needs the directory; if that fails just then, the stream pauses, and up to 60 s are stored later.
 
 **Tests:** `TestPicturesAfterAStillPictureAreStoredAndDecodable`, which replaces the test that no group is sent again, and `TestRepeatedPicturesNeitherRaiseTheDeclarationNorAreLost`. `ingest/rtmp-still-picture.py` and `ingest/rtmp-still-picture-in-long-group.py` passed 3 of 3. The latter is an expected failure with `KEYFRAME_INTERVAL=300`.
