@@ -175,3 +175,28 @@ func TestFillerAgreesAfterAMissedShortSegment(t *testing.T) {
 		}
 	}
 }
+
+func TestLeadingGapsHaveOneDiscontinuityAndShiftNoTimestamp(t *testing.T) {
+	const now, firstNumber = time.Hour, 100
+	for _, previousTimelineEnd := range []uint64{99, 95, 89, 85} {
+		var w Window
+		w.Insert(Item{
+			Name: Name{Sequence: 1}, Source: Numbers{firstNumber, 2}, PreviousTimelineEnd: previousTimelineEnd,
+			StartTime: time.Minute, Duration: 500 * time.Millisecond, HasPicture: true,
+		})
+		w.Advance(now, true)
+		items, _ := w.GetItems()
+		items = ExtendLeadingGaps(items, ListedDuration)
+		discontinuity := items[0].Listed.Discontinuity
+		for _, item := range items[1:] {
+			discontinuity += item.discontinuityCount
+			expected := uint64(2)
+			if item.Listed.Media <= previousTimelineEnd {
+				expected = 1
+			}
+			if discontinuity != expected || item.Listed.Discontinuity != expected || item.shift != 0 {
+				t.Errorf("with PreviousTimelineEnd %d, the tags give %+v discontinuity number %d, expected %d and no shift", previousTimelineEnd, item, discontinuity, expected)
+			}
+		}
+	}
+}

@@ -23,6 +23,8 @@ type Item struct {
 	Source Numbers
 	// Listed equals Source unless that would make the playlist's numbers jump or fall. Window sets it.
 	Listed Numbers
+	// PreviousTimelineEnd is the media sequence number before the latest discontinuity, or 0 if that is not known.
+	PreviousTimelineEnd uint64
 
 	CaptureTime time.Time
 	StartTime   time.Duration // on the decode timeline, with Name.Shift

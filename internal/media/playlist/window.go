@@ -207,13 +207,19 @@ func (w *Window) start(now time.Duration, isFinal bool) {
 		w.listed = append(w.listed, newLeadingGap(run[0], distance))
 	}
 	w.pending = run[1:]
-	w.appendSegment(run[0], run[0].startsOpaqueEpoch())
+	w.appendSegment(run[0], run[0].startsOpaqueEpoch() || run[0].startsTimeline())
 }
 
 // startsOpaqueEpoch reports whether i is known, without its predecessor, to follow a discontinuity.
 func (i *Item) startsOpaqueEpoch() bool { return i.IsOpaque && i.Name.Sequence.Index() == 0 }
 
-// newLeadingGap returns the item whose number is distance below that of first.
+// startsTimeline is the same for fMP4.
+func (i *Item) startsTimeline() bool {
+	return i.PreviousTimelineEnd != 0 && i.Source.Media == i.PreviousTimelineEnd+1
+}
+
+// newLeadingGap returns the item whose number is distance below that of first. Its initialization segment is that of
+// first also in an earlier timeline, since the relay has no other.
 func newLeadingGap(first *Item, distance uint64) *Item {
 	lead := time.Duration(distance) * fillerDuration
 	shift := -lead
@@ -223,12 +229,18 @@ func newLeadingGap(first *Item, distance uint64) *Item {
 	} else if first.startsOpaqueEpoch() {
 		numbers.Discontinuity--
 	}
-	return numberItem(&Item{
-		Name:        Name{Kind: KindFiller, Sequence: first.Name.Sequence, Duration: fillerDuration, Shift: shift},
-		Source:      numbers,
+	gap := numberItem(&Item{
+		Name:   Name{Kind: KindFiller, Sequence: first.Name.Sequence, Duration: fillerDuration, Shift: shift},
+		Source: numbers, PreviousTimelineEnd: first.PreviousTimelineEnd,
 		CaptureTime: first.CaptureTime.Add(-lead), Duration: fillerDuration,
 		Ladder: first.Ladder, IsOpaque: first.IsOpaque, IsLeadingGap: true,
 	}, nil, false)
+	if gap.startsTimeline() {
+		gap.discontinuityCount = 1
+	} else if gap.PreviousTimelineEnd != 0 && numbers.Media <= gap.PreviousTimelineEnd {
+		gap.Listed.Discontinuity--
+	}
+	return gap
 }
 
 // ExtendLeadingGaps makes the first playlist of a window reach as far back as one would have that was listed age earlier.
@@ -338,7 +350,9 @@ func numberItem(added, last *Item, isDiscontinuous bool) *Item {
 			added.discontinuityCount = 1
 		}
 		added.Listed.Discontinuity += added.discontinuityCount
-		added.shift = (last.shift + last.StartTime + last.Duration - added.StartTime).Round(time.Millisecond)
+		if !last.IsLeadingGap { // which has no decode time
+			added.shift = (last.shift + last.StartTime + last.Duration - added.StartTime).Round(time.Millisecond)
+		}
 	}
 	added.dateTag, added.durationTag = formatDateTag(added.CaptureTime), formatDurationTag(added.Duration, added.Independent)
 	return added

@@ -220,6 +220,7 @@ func (f *feed) addEntry(entry *live.Entry) {
 	if prefix.Sequence.Epoch() < broadcast.Epoch {
 		item.Ladder = f.previousLadder
 	}
+	item.PreviousTimelineEnd = f.findPreviousTimelineEnd(&item)
 	item.EndedAt, item.ArrivedAt = endedAt, now
 	f.segmentAt = now
 	if prefix.IsComplete {
@@ -229,6 +230,20 @@ func (f *feed) addEntry(entry *live.Entry) {
 		f.window.Extend(item)
 	}
 	f.publishSnapshot()
+}
+
+// findPreviousTimelineEnd returns the playlist.Item.PreviousTimelineEnd of a segment, which needs no earlier one. It needs f.mutex.
+func (f *feed) findPreviousTimelineEnd(item *playlist.Item) uint64 {
+	epoch, index, status := item.Name.Sequence.Epoch(), uint64(item.Name.Sequence.Index()), &f.status
+	followsEpoch := status.Show != 0 && status.Show < epoch || epoch == status.Broadcast.Epoch && status.Previous.Epoch != 0
+	// A discontinuity number is at most its epoch, so no earlier epoch has one that equals this epoch.
+	isNewTimeline := item.Source.Discontinuity == uint64(epoch) ||
+		len(f.previousLadder) > 0 && item.Source.Discontinuity > 1 && !slices.Equal(item.Ladder, f.previousLadder)
+	// A pause has taken numbers, and may have been in this epoch or before it.
+	if item.IsOpaque || !followsEpoch || !isNewTimeline || item.Name.Shift != 0 || item.Source.Media <= index {
+		return 0
+	}
+	return item.Source.Media - index - 1
 }
 
 // advanceWindow starts the playlist of a show that is over only with its end, so that it has no filler for the time since.

@@ -3,6 +3,8 @@ package hls
 import (
 	"fmt"
 	"net/http"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -58,4 +60,73 @@ func TestCDNSeesOnlyTheSourceNumbers(t *testing.T) {
 	c.requireHint(variant)
 	c.checker = conformance.NewChecker() // the source's numbers have fallen
 	c.requireSourceNumbers(variant)
+}
+
+// listDiscontinuityNumbers returns the discontinuity numbers in a media playlist, by media sequence number.
+func listDiscontinuityNumbers(text string) map[uint64]uint64 {
+	var media, discontinuity uint64
+	numbers := map[uint64]uint64{}
+	for line := range strings.Lines(text) {
+		switch name, value, _ := strings.Cut(strings.TrimSpace(line), ":"); name {
+		case "#EXT-X-MEDIA-SEQUENCE":
+			media, _ = strconv.ParseUint(value, 10, 64)
+		case "#EXT-X-DISCONTINUITY-SEQUENCE":
+			discontinuity, _ = strconv.ParseUint(value, 10, 64)
+		case "#EXT-X-DISCONTINUITY":
+			discontinuity++
+		case "#EXTINF":
+			numbers[media] = discontinuity
+			media++
+		}
+	}
+	return numbers
+}
+
+func TestLeadingGapsHaveTheDiscontinuityNumbersOfTheirEpochs(t *testing.T) {
+	for _, test := range []struct {
+		name                                         string
+		epoch, show, previousEpoch, firstCachedIndex uint32
+		previousName                                 string // of the previous epoch's rendition
+		previousDiscontinuity, discontinuity         uint64
+	}{
+		{"reconnect, with the epoch's first segment", 2, 1, 1, 0, "low", 1, 2},
+		{"reconnect, without the first segment", 2, 1, 1, 1, "low", 1, 2},
+		{"reconnect that the status does not name", 2, 1, 0, 3, "", 1, 2},
+		{"change of ladder after a reopening", 3, 1, 2, 2, "source", 1, 2},
+		{"reopening on the same timeline", 2, 1, 1, 2, "low", 1, 1},
+		{"first epoch of a show", 2, 2, 0, 2, "", 2, 2},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			c := startEmptyCluster(t, "", "edge-0")
+			status := c.stream.GetStatus()
+			status.Broadcast.Epoch, status.Show = test.epoch, test.show
+			if test.previousEpoch != 0 {
+				status.Previous = status.Broadcast
+				status.Previous.Epoch, status.Previous.Renditions = test.previousEpoch, slices.Clone(status.Broadcast.Renditions)
+				status.Previous.Renditions[0].Name = test.previousName
+			}
+			c.stream.SetStatus(status)
+			c.epoch, c.index, c.discontinuity = test.epoch, test.firstCachedIndex, test.discontinuity
+			epochStart := c.number - uint64(c.index)
+			c.publish(4)
+			ticket := claim{canFailOver: true, issuedAt: time.Now().Add(-time.Minute)}.signTicket(c.keys, "shop")
+			_, text := c.fetch(formatPlaylistURL(c.relays["edge-0"].url, "shop", sessionName{ticket: ticket}, 0), http.StatusOK)
+			numbers := listDiscontinuityNumbers(text)
+			if _, isListed := numbers[epochStart-1]; !isListed {
+				t.Fatalf("expected a gap with number %d in\n%s", epochStart-1, text)
+			}
+			for media, actual := range numbers {
+				expected := test.discontinuity
+				if media < epochStart {
+					expected = test.previousDiscontinuity
+				}
+				if actual != expected {
+					t.Fatalf("segment %d has discontinuity number %d, expected %d, in\n%s", media, actual, expected, text)
+				}
+			}
+			if initURI := fmt.Sprintf(`"%d.mp4"`, test.discontinuity); strings.Count(text, initURI) != strings.Count(text, "#EXT-X-MAP") {
+				t.Errorf("expected no initialization segment but %s in\n%s", initURI, text)
+			}
+		})
+	}
 }
