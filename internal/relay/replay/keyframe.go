@@ -1,8 +1,8 @@
 package replay
 
 import (
+	"bytes"
 	"slices"
-	"time"
 
 	"github.com/vokalo-live/vokalo/internal/media"
 	"github.com/vokalo-live/vokalo/internal/segment"
@@ -12,8 +12,8 @@ import (
 const maxLookBackCount = 30
 
 // extendToKeyframe returns r preceded by the segments back to the keyframe that its first picture depends on, if they are
-// stored. start is the time of that keyframe, or negative if the replay starts with the first stored segment of r.
-func (e *exchange) extendToKeyframe(r selection) (ranges []selection, start time.Duration, err error) {
+// stored, and a remuxer that starts at that keyframe, or else with the first stored segment of r.
+func (e *exchange) extendToKeyframe(r selection) (ranges []selection, m remuxer, err error) {
 	unchanged := []selection{r}
 	isDependent := false
 	err = e.archive.readRange(e.Context(), selection{r.first, r.first, r.rendition}, false, func(header *segment.Segment) error {
@@ -21,33 +21,42 @@ func (e *exchange) extendToKeyframe(r selection) (ranges []selection, start time
 		return nil
 	})
 	if !isDependent {
-		return unchanged, -1, err
+		return unchanged, remuxer{start: -1}, err
 	}
 	current, err := e.readSegment(r.first, r.rendition)
 	if current == nil {
-		return unchanged, -1, err
+		return unchanged, remuxer{start: -1}, err
 	}
 	ranges = []selection{r}
 	for range maxLookBackCount {
-		if current, err = e.readPredecessor(current); current == nil {
+		next := current
+		if current, err = e.readPredecessor(next); current == nil {
 			break
 		}
 		ranges = slices.Insert(ranges, 0, selection{current.Sequence, current.Sequence, r.rendition})
-		_, samples, err := readSamples(current)
+		before, samples, err := readSamples(current)
 		if err != nil {
-			return nil, 0, err
+			return nil, m, err
+		}
+		after, err := media.ParsePayload(next.Payload)
+		if err != nil {
+			return nil, m, err
+		}
+		if m.init == "" && before.Numbers.Discontinuity != after.Numbers.Discontinuity {
+			m.init, m.firstAudioEpoch = string(after.Init), next.Sequence.Epoch()
 		}
 		for _, sample := range slices.Backward(samples) {
 			if sample.Config.Kind == media.Video && sample.Keyframe {
-				return ranges, sample.DecodeTime, nil
+				m.start = sample.DecodeTime
+				return ranges, m, nil
 			}
 		}
 	}
-	return unchanged, -1, err
+	return unchanged, remuxer{start: -1}, err
 }
 
-// readPredecessor returns the segment whose media directly precedes that of next, or nil. It may be
-// in the previous epoch, since an input that outgrows its declared bitrate changes epoch between keyframes.
+// readPredecessor returns the segment whose video directly precedes that of next, or nil. It may be in the previous
+// epoch, since an input that outgrows its declared bitrate or changes its audio format changes epoch between keyframes.
 func (e *exchange) readPredecessor(next *segment.Segment) (*segment.Segment, error) {
 	rendition := int(next.Rendition)
 	if next.Sequence.Index() > 0 {
@@ -66,8 +75,24 @@ func (e *exchange) readPredecessor(next *segment.Segment) (*segment.Segment, err
 	before, beforeErr := media.ParsePayload(previous.Payload)
 	after, afterErr := media.ParsePayload(next.Payload)
 	before.Numbers.Sequence++
-	if beforeErr != nil || afterErr != nil || before.Numbers != after.Numbers {
+	if beforeErr != nil || afterErr != nil || before.Numbers.Sequence != after.Numbers.Sequence {
+		return nil, nil
+	}
+	// Another connection continues the numbers too, but not the timeline.
+	isSameVideo := before.StartTime+previous.Duration == after.StartTime && bytes.Equal(findVideoRecord(before.Init), findVideoRecord(after.Init))
+	if before.Numbers != after.Numbers && !isSameVideo {
 		return nil, nil
 	}
 	return previous, nil
+}
+
+// findVideoRecord returns the decoder configuration of the video track in init, or nil.
+func findVideoRecord(init []byte) []byte {
+	configs, _ := media.ParseInit(init) // readSamples reports a malformed one
+	for _, config := range configs {
+		if config.Kind == media.Video {
+			return config.Record
+		}
+	}
+	return nil
 }

@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -17,6 +18,10 @@ type remuxer struct {
 	// repeatsParameterSets is set for a file with several video configurations. After a seek in
 	// either direction a decoder may have another one, so each keyframe carries its own.
 	repeatsParameterSets bool
+	// init, unless empty, is the file's header, and that of firstAudioEpoch. Earlier epochs have another audio format,
+	// and only supply the video from the keyframe on.
+	init            string
+	firstAudioEpoch uint32
 
 	nextNumber     uint64 // of the segment that would follow without a hole
 	hasKeyframe    bool   // since the start or the last hole
@@ -46,7 +51,7 @@ func (m *remuxer) appendSegment(buffer []byte, stored *segment.Segment) ([]byte,
 		return nil, err
 	}
 	if m.fragmentNumber == 0 {
-		buffer = append(buffer, payload.Init...)
+		buffer = append(buffer, cmp.Or(m.init, string(payload.Init))...)
 		if m.start < 0 {
 			m.start = payload.StartTime
 		}
@@ -61,7 +66,7 @@ func (m *remuxer) appendSegment(buffer []byte, stored *segment.Segment) ([]byte,
 			return nil, fmt.Errorf("segment %v has track %d, expected 1 to %d", stored.Sequence, sample.Track, maxTrackCount)
 		}
 		// Ticks are rounded, so a sample at the very start may read as slightly earlier.
-		if sample.DecodeTime < m.start-time.Millisecond {
+		if sample.DecodeTime < m.start-time.Millisecond || sample.Config.Kind == media.Audio && m.epoch < m.firstAudioEpoch {
 			continue
 		}
 		if sample.Config.Kind == media.Video {

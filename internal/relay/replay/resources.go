@@ -82,11 +82,11 @@ func serveFile(e *exchange) error {
 	if e.Method == http.MethodHead {
 		return nil
 	}
-	ranges, start, err := e.extendToKeyframe(r)
+	ranges, m, err := e.extendToKeyframe(r)
 	if err != nil {
 		return err
 	}
-	m, ranges := remuxer{start: start}, append(ranges, files[index][1:]...)
+	ranges = append(ranges, files[index][1:]...)
 	m.repeatsParameterSets = slices.ContainsFunc(show, func(epoch showEpoch) bool { return epoch.changesConfig && !epoch.startsFile })
 	if e.isPartial() {
 		return e.serveFileRange(m, ranges)
@@ -111,9 +111,11 @@ func servePlaylist(e *exchange) error {
 		return err
 	}
 	r := show[0].selection
-	ranges, _, err := e.extendToKeyframe(r)
+	ranges, m, err := e.extendToKeyframe(r)
 	if err != nil {
 		return err
+	} else if m.init != "" { // a playlist's segments are whole, and a decoder is reset where their audio format changes
+		ranges = []selection{r}
 	}
 	discontinuous := map[uint32]bool{} // by epoch
 	for _, epoch := range show[1:] {

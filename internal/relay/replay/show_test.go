@@ -140,3 +140,40 @@ func TestLatestFileNamesItsShow(t *testing.T) {
 		t.Errorf("got %s and the show %q, expected 2", response.Status, show)
 	}
 }
+
+func TestFileAfterAChangeOfAudioFormatStartsAtItsKeyframe(t *testing.T) {
+	samples, err := media.ReadAllSamples(clip.File)
+	requireNoError(t, err)
+	config, err := media.NewAudioConfig(48000, 6, 0)
+	requireNoError(t, err)
+	pictureCount := 0
+	for index := range samples {
+		if sample := &samples[index]; sample.Config.Kind == media.Audio {
+			sample.Config = config
+		} else {
+			sample.Keyframe, pictureCount = pictureCount%90 == 0, pictureCount+1
+		}
+	}
+	before, _ := packageClip(t)
+	after := packageSamples(t, samples)[5:]
+	for _, set := range after {
+		payload, err := media.ParsePayload(set[0].Payload)
+		requireNoError(t, err)
+		payload.Numbers.Discontinuity++
+		requireNoError(t, media.SetNumbers(set[0].Payload, payload.Numbers))
+	}
+	server := startServer(t, 1e9, &epochHall{{sets: before[:5]}, {sets: after, start: 5 * time.Second}})
+	checkPictureCount(t, server, "/latest/"+FileName+"?file=0", 150)
+	checkPictureCount(t, server, "/latest/"+FileName+"?file=1", 150) // from picture 90
+	checkPictureCount(t, server, "/2/"+FileName, 150)
+	file, _ := server.fetch(t, "/2/"+FileName, http.StatusOK)
+	samples, err = media.ReadAllSamples(file)
+	requireNoError(t, err)
+	first := samples[slices.IndexFunc(samples, func(sample media.Sample) bool { return sample.Config.Kind == media.Audio })]
+	if !first.Config.IsEqual(config) || (first.DecodeTime-2*time.Second).Abs() > 50*time.Millisecond {
+		t.Errorf("the audio starts at %v with %d channels, expected 2s and 6", first.DecodeTime, first.Config.ChannelCount)
+	}
+	if text, _ := server.fetch(t, "/2/"+PlaylistName, http.StatusOK); strings.Count(string(text), "#EXTINF") != len(after) {
+		t.Errorf("expected only the segments of epoch 2 in\n%s", text)
+	}
+}
