@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -116,15 +117,31 @@ func fetchLatestCheckpoint(
 	return latest, len(shardsByOrigin), nil
 }
 
-// isSpecialFile reports whether path is a link, pipe or device, which a rename would replace.
-func isSpecialFile(path string) bool {
-	info, err := os.Lstat(path)
-	return err == nil && !info.Mode().IsRegular()
+// resolveOutput follows symbolic links, which a rename would replace. isSpecial is set if the target must be written in
+// place: a pipe, a device, or an open descriptor such as /dev/stdout.
+func resolveOutput(path string) (target string, isSpecial bool) {
+	const maxLinkCount = 40 // as in Linux
+	for range maxLinkCount {
+		if info, err := os.Lstat(path); err != nil || info.Mode().IsRegular() {
+			return path, false
+		}
+		directory, _ := filepath.Split(path)
+		directory, directoryErr := filepath.EvalSymlinks(directory + ".")
+		link, err := os.Readlink(path)
+		if err != nil || directoryErr != nil || strings.HasPrefix(directory, "/proc/") {
+			break
+		}
+		if path = link; !filepath.IsAbs(link) {
+			path = directory + "/" + link // filepath.Join would cancel a link to a directory against ".."
+		}
+	}
+	return path, true
 }
 
-// replaceOutput keeps an earlier file at path until data is on the disk. It writes a link or device in place.
+// replaceOutput keeps an earlier file at path until data is on the disk. It writes a pipe or device in place.
 func replaceOutput(path string, data []byte) error {
-	if isSpecialFile(path) {
+	path, isSpecial := resolveOutput(path)
+	if isSpecial {
 		return os.WriteFile(path, data, 0o600)
 	}
 	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*.tmp")

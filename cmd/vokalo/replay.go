@@ -114,7 +114,7 @@ func openReplay(ctx context.Context, httpClient *http.Client, relays []string, t
 			return nil, err
 		}
 		request.Header.Set("Authorization", "Bearer "+token)
-		response, err := httpClient.Do(request)
+		response, err := sendMonitoredRequest(httpClient, request)
 		if err != nil {
 			failures = append(failures, err)
 			continue
@@ -160,13 +160,14 @@ func saveFiles(command *cobra.Command, path string, open func(index int) (*http.
 	return nil
 }
 
-// saveReplay creates path only once the download is complete and on the disk. It writes a link, pipe or device in place.
+// saveReplay creates path only once the download is complete and on the disk. It writes a pipe or device in place.
 func saveReplay(standardOutput io.Writer, path string, body io.Reader) error {
 	if path == "-" {
 		_, err := io.Copy(standardOutput, body)
 		return err
 	}
-	if isSpecialFile(path) {
+	path, isSpecial := resolveOutput(path)
+	if isSpecial {
 		file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o666)
 		if err != nil {
 			return err

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -9,8 +11,12 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"testing/iotest"
+	"testing/synctest"
+	"time"
 
 	"github.com/vokalo-live/vokalo/internal/relay/replay"
+	"github.com/vokalo-live/vokalo/internal/testutil"
 )
 
 func TestReplaySavesEveryFileOrFails(t *testing.T) {
@@ -61,4 +67,81 @@ func TestReplayWritesIntoANamedPipe(t *testing.T) {
 	if content, err := io.ReadAll(reader); string(content) != "media" {
 		t.Errorf("the pipe's reader got %q (error %v), expected %q", content, err, "media")
 	}
+}
+
+func TestOutputThroughALinkIsReplacedOnlyWhenComplete(t *testing.T) {
+	directory := t.TempDir()
+	link, target := filepath.Join(directory, "latest.mp4"), filepath.Join(directory, "earlier.mp4")
+	testutil.RequireNoError(t, os.Symlink("earlier.mp4", link))
+	requireContent := func(expected string) {
+		t.Helper()
+		if content, err := os.ReadFile(target); string(content) != expected {
+			t.Fatalf("the link's target has %q (error %v), expected %q", content, err, expected)
+		}
+	}
+	testutil.RequireNoError(t, saveReplay(io.Discard, link, strings.NewReader("first")))
+	if saveReplay(io.Discard, link, iotest.TimeoutReader(strings.NewReader("cut"))) == nil {
+		t.Error("an incomplete download was saved without an error")
+	}
+	requireContent("first")
+	earlier, err := os.Open(target)
+	testutil.RequireNoError(t, err)
+	defer earlier.Close()
+	testutil.RequireNoError(t, replaceOutput(link, []byte("second")))
+	requireContent("second")
+	if content, _ := io.ReadAll(earlier); string(content) != "first" {
+		t.Errorf("the earlier file was overwritten in place with %q", content)
+	}
+}
+
+func TestReplayWritesIntoAnOpenDescriptor(t *testing.T) {
+	file, err := os.Create(filepath.Join(t.TempDir(), "redirected"))
+	testutil.RequireNoError(t, err)
+	defer file.Close()
+	testutil.RequireNoError(t, saveReplay(io.Discard, fmt.Sprint("/dev/fd/", file.Fd()), strings.NewReader("media")))
+	if content, err := io.ReadAll(file); string(content) != "media" {
+		t.Errorf("the descriptor's file has %q (error %v), expected %q", content, err, "media")
+	}
+}
+
+// delayedRelays answers by the request's host, in the virtual time of synctest.
+type delayedRelays struct{}
+
+func (delayedRelays) RoundTrip(request *http.Request) (*http.Response, error) {
+	ctx, host, isProbe := request.Context(), request.URL.Host, request.URL.Path == "/"
+	if host == "frozen" || host == "freezing" && isProbe {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	} else if isProbe {
+		return &http.Response{StatusCode: http.StatusNotFound, Body: http.NoBody}, nil
+	}
+	reader, writer := io.Pipe()
+	stop := context.AfterFunc(ctx, func() { writer.CloseWithError(ctx.Err()) })
+	if host == "slow" {
+		time.Sleep(time.Hour)
+		time.AfterFunc(time.Hour, func() {
+			io.WriteString(writer, "media")
+			writer.Close()
+			stop()
+		})
+	}
+	return &http.Response{StatusCode: http.StatusOK, Body: reader}, nil
+}
+
+func TestReplayLeavesAFrozenRelayAndWaitsForASlowOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		download := func(relays ...string) ([]byte, error) {
+			response, err := openReplay(t.Context(), &http.Client{Transport: delayedRelays{}}, relays, "/file", "")
+			testutil.RequireNoError(t, err)
+			defer response.Body.Close()
+			return io.ReadAll(response.Body)
+		}
+		if body, err := download("http://frozen", "http://slow"); string(body) != "media" || err != nil {
+			t.Errorf("got %q and error %v, expected the slow relay's file", body, err)
+		}
+		start := time.Now()
+		if _, err := download("http://freezing"); err == nil || time.Since(start) != 2*relaySilenceTimeout {
+			t.Errorf("a frozen body gave error %v after %v, expected one after %v", err, time.Since(start), 2*relaySilenceTimeout)
+		}
+	})
 }

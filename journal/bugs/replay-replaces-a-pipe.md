@@ -6,7 +6,7 @@
 
 **Cause:** The download was renamed over the path, whatever was there. It was not synced before the rename either.
 
-**Fix:** A link, pipe or device is written in place, as `vokalo checkpoint` does. A regular file is synced before its rename.
+**Fix:** A link, pipe or device is written in place, as `vokalo checkpoint` does. A regular file is synced before its rename. For links, see `failed-replay-truncates-linked-file.md`.
 
 **Cost:** One sync for each file. A failed download through a link leaves its target incomplete.
 
