@@ -6,7 +6,7 @@
 
 **Cause:** The relay stopped probing once another source had answered.
 
-**Fix:** It probes until it seals, and serves again after a server error. A relay whose probes are inconclusive still cannot tell.
+**Fix:** It probes until it seals, and serves again after a server error. For inconclusive probes, see `cdn-outage-ends-probes-in-drain.md`.
 
 **Cost:** One probe a second for each stream until the seal. The CDN may get 502 until the next one.
 

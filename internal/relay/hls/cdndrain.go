@@ -132,7 +132,10 @@ func (s *Server) maintainCDNDrain(current *session, now instant) {
 	}
 	d.usableCount = usableCount
 	isNeeded := d.isNeeded(now)
-	// The other source may fail while the drain lasts.
+	// The other source may fail while the drain lasts, and the CDN may be reachable again by then.
+	if d.hasOtherSource && d.probe == probeInconclusive {
+		d.probe = probeDue
+	}
 	if (isNeeded || d.hasOtherSource) && d.probe == probeDue && s.isDraining.Load() && s.FetchStatus != nil {
 		s.startProbe(current)
 	}

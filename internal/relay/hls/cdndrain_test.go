@@ -182,3 +182,25 @@ func (r *testRelay) findCDNSession() *session {
 	sessions := r.listSessions()
 	return sessions[slices.IndexFunc(sessions, func(s *session) bool { return s.cdn != nil })]
 }
+
+func TestDrainingSourceProbesOnAfterTheCDNWasUnreachable(t *testing.T) {
+	c, r, variant := startCDNSource(t)
+	c.play(variant, "edge-0", 1)
+	var probeCount atomic.Int64
+	r.FetchStatus = func(string) int {
+		switch probeCount.Add(1) {
+		case 1:
+			return http.StatusOK
+		case 2:
+			return 0
+		}
+		return http.StatusBadGateway
+	}
+	c.startSourceDrain(r)
+	current := r.findCDNSession()
+	testutil.WaitUntil(t, "the relay is the only source again", func() bool {
+		r.sweep(0)
+		return probeCount.Load() > 2 && current.isOnlySource(r.getInstant())
+	})
+	c.play(variant, "edge-0", 1)
+}
