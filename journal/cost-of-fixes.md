@@ -55,6 +55,11 @@ The same kind of machine, three runs of each commit, alternating: `vokalo simula
 | `browser-crowd`, 8454 | Verdict | pass; pass; void by a stall of 405 ms | pass; pass; pass | 08ea47ee |
 | | Goodput | 0.887; 0.887; 0.902 | 0.885; 0.884; 0.893 | |
 | | Host CPU, s | 2,409; 2,362; 2,386 | 2,356; 2,227; 2,523 | |
+| `browser-crowd`, 8454 | Verdict | void; void; pass | void; void; pass | a9c03b82 |
+| | Goodput of the passing run | 0.886 | 0.881, against a limit of 0.88 | |
+| `https-sale`, 2710 | Verdict | void by a stall of 375 ms; pass; pass | pass; pass; pass | d20cf33b |
+| | Goodput | 0.974; 0.967; 0.974 | 0.964; 0.974; 0.959 | |
+| | Host CPU, s | 1,849; 1,781; 1,817 | 1,872; 1,809; 1,773 | |
 | `starved`, 7341 | Verdict | pass; pass; pass | pass; pass; pass | fcc2e524 |
 | | Join answer p99, s | 2.28; 2.50; 1.70 | 1.05; 0.85; 0.80 | |
 | | Unanswered joins | 3,670; 4,385; 3,807 | 1,268; 1,080; 1,044 | |
