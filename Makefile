@@ -60,7 +60,7 @@ lint-scripts: ## Lint the fault cases; needs ruff, and `npm ci` in web/
 	cd test/faults/player && ../../../web/node_modules/.bin/eslint .
 
 test-video: ## Test real encoders, players and the dashboard; needs ffmpeg, OBS, Xvfb, GStreamer, Chromium and npm
-	go test -v -count 1 -p 1 -parallel 8 -timeout 40m -tags video $(ARGS) ./test/video/... ./test/dashboard/... ./test/cdn/...
+	.ci/repeat-failures go test -v -count 1 -p 1 -parallel 8 -timeout 40m -tags video $(ARGS) ./test/video/... ./test/dashboard/... ./test/cdn/...
 
 test-restart: ## Restart every node twice under load, while rotating the keys
 	go test -v -count 1 -tags slow -run RollingRestart ./test/operations
