@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"crypto/md5"
 	"fmt"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -101,7 +102,7 @@ func decodeFrames(t *testing.T, path string, videoIndex int) (pictures, audio []
 		}
 		fields := strings.Fields(strings.ReplaceAll(line, ",", " "))
 		ticks, _ := strconv.ParseFloat(fields[2], 64)
-		decoded := frame{time.Duration(ticks * timeBases[fields[0]] * float64(time.Second)), fields[5]}
+		decoded := frame{time.Duration(math.Round(ticks * timeBases[fields[0]] * float64(time.Second))), fields[5]}
 		if isPicture := hasVideo && fields[0] == "0"; isPicture && fields[4] != blackPictureSize {
 			pictures = append(pictures, decoded)
 		} else if !isPicture && !isSilence(decoded.hash) {

@@ -3,6 +3,7 @@
 package video
 
 import (
+	_ "embed"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -45,6 +46,9 @@ const (
 	markedFPS, markedSampleRate = 30, 48_000
 )
 
+//go:embed obs.lua
+var obsScript string
+
 // OBS plays a source with its default encoder settings, and records what it streams.
 func TestOBS(t *testing.T) {
 	t.Parallel()
@@ -52,26 +56,27 @@ func TestOBS(t *testing.T) {
 	c := startCluster(t, 1)
 	source := encodeFile(t, "source.mkv", fmt.Sprintf(
 		"-f lavfi -i color=size=320x180:rate=%d,format=yuv420p,geq=lum=%d+%d*floor(T):cb=128:cr=128 -f lavfi -i aevalsrc=0.5*sin(2*PI*t*(%d+%d*floor(t))):s=%d -t %d %s%s-c:a pcm_s16le",
-		markedFPS, markedBaseLuma, lumaStep, markedBaseTone, toneStep, markedSampleRate, markedSeconds, encodeVideo, lowLatency))
+		markedFPS, markedBaseLuma, lumaStep, markedBaseTone, toneStep, markedSampleRate, markedSeconds+1, encodeVideo, lowLatency))
 	home := harness.CreateDirectory(t)
 	key := strings.TrimPrefix(c.formatRTMPURL(t, stream), "rtmp://"+c.rtmpAddress+"/live/")
 	writeOBSConfig(t, home, source, "rtmp://"+c.rtmpAddress+"/live", key)
 	obs := startOBS(t, home)
+	waitUntil(t, "OBS is recording", func() bool { return strings.Contains(obs.getOutput(), "==== Recording Start") })
 	waitUntil(t, "OBS is streaming", func() bool { return len(c.readFirstHall(t, stream)) > 0 })
-	waitUntil(t, "the source has played", func() bool { return len(c.readFirstHall(t, stream)[0].sets) > markedSeconds+1 })
-	requireNoError(t, obs.command.Process.Signal(os.Interrupt))
+	waitUntil(t, "OBS has completed its recording", func() bool { return strings.Contains(obs.getOutput(), "==== Recording Stop") })
+	obs.kill()
 	epochs := c.readEndedStream(t, stream)
-	obs.waitForExit(t) // completes the recording; OBS's exit status is not under test
 	if len(epochs) != 1 {
 		t.Fatalf("got %d epochs, expected 1", len(epochs))
 	}
 
-	// Both outputs take one encoder's frames, but start and stop a moment apart.
-	recordedPictures, recordedAudio := decodeFrames(t, filepath.Join(home, "recording.mkv"), 0)
+	// Both outputs take one encoder's frames, and the recording starts before the stream.
+	recordingPath := filepath.Join(home, "recording.mkv")
+	recordedPictures, recordedAudio := decodeFrames(t, recordingPath, 0)
 	pictures, audio := decodeStored(t, epochs, 0)
 	checkCommonFrames(t, "video", pictures, recordedPictures, true)
 	checkCommonFrames(t, "audio", audio, recordedAudio, false)
-	checkMarks(t, epochs[0])
+	checkMarks(t, epochs[0], recordingPath)
 }
 
 func writeOBSConfig(t *testing.T, home, sourcePath, server, key string) {
@@ -81,9 +86,12 @@ func writeOBSConfig(t *testing.T, home, sourcePath, server, key string) {
 		"basic/profiles/test/basic.ini": fmt.Sprintf("[General]\nName=test\n[Video]\nBaseCX=320\nBaseCY=180\nOutputCX=320\nOutputCY=180\nFPSCommon=%d\n"+
 			"[Output]\nFilenameFormatting=recording\n[SimpleOutput]\nFilePath=%s\nRecFormat=mkv\nRecQuality=Stream\nStreamEncoder=x264\n", markedFPS, home),
 		"basic/profiles/test/service.json": fmt.Sprintf(`{"type": "rtmp_custom", "settings": {"server": %q, "key": %q}}`, server, key),
-		"basic/scenes/test.json": fmt.Sprintf(`{"name": "test", "current_scene": "scene", "current_program_scene": "scene", "sources": [
-			{"id": "ffmpeg_source", "name": "file", "mixers": 1, "settings": {"local_file": %q, "looping": true}},
-			{"id": "scene", "name": "scene", "settings": {"items": [{"name": "file", "visible": true, "scale": {"x": 1, "y": 1}}]}}]}`, sourcePath),
+		"basic/scenes/test.json": fmt.Sprintf(`{"name": "test", "current_scene": "scene", "current_program_scene": "scene",
+			"modules": {"scripts-tool": [{"path": %q}]}, "sources": [
+			{"id": "ffmpeg_source", "name": "file", "mixers": 1, "settings": {"local_file": %q}},
+			{"id": "scene", "name": "scene", "settings": {"items": [{"name": "file", "visible": false, "scale": {"x": 1, "y": 1}}]}}]}`,
+			filepath.Join(home, "obs-studio", "obs.lua"), sourcePath),
+		"obs.lua": obsScript,
 	} {
 		path := filepath.Join(home, "obs-studio", name)
 		requireNoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
@@ -109,7 +117,7 @@ func startOBS(t *testing.T, home string) *process {
 	})
 	proxy := httptest.NewServer(http.NotFoundHandler())
 	t.Cleanup(proxy.Close)
-	command := exec.Command("obs", "--multi", "--disable-updater", "--disable-missing-files-check", "--startstreaming", "--startrecording")
+	command := exec.Command("obs", "--multi", "--disable-updater", "--disable-missing-files-check", "--startrecording")
 	command.Env = []string{
 		"PATH=" + os.Getenv("PATH"), "DISPLAY=" + display, "HOME=" + home, "XDG_CONFIG_HOME=" + home, "XDG_RUNTIME_DIR=" + home,
 		"LIBGL_ALWAYS_SOFTWARE=1", "LP_NUM_THREADS=2", "QT_QPA_PLATFORM=xcb", "all_proxy=" + proxy.URL,
@@ -134,8 +142,9 @@ func checkCommonFrames(t *testing.T, description string, actual, recorded []fram
 	t.Fatalf("%s: the %d stored frames match no span of the %d recorded ones", description, len(actual), len(recorded))
 }
 
-// checkMarks requires that the decoded picture and audio of epoch show the source's seconds in order, and in sync.
-func checkMarks(t *testing.T, epoch storedEpoch) {
+// checkMarks requires that the decoded picture and audio of epoch show the source's seconds at the same pace and in the
+// same sync as the recording. The source itself is no reference, since OBS delays either track when it is short of CPU.
+func checkMarks(t *testing.T, epoch storedEpoch, recordingPath string) {
 	t.Helper()
 	var content []byte
 	for index, set := range epoch.sets {
@@ -147,10 +156,26 @@ func checkMarks(t *testing.T, epoch storedEpoch) {
 	}
 	path := filepath.Join(harness.CreateDirectory(t), "stored.mp4")
 	requireNoError(t, os.WriteFile(path, content, 0o600))
+	// OBS adjusts its audio buffer in the source's first seconds.
+	const firstSecond, tolerance = 4, 150 * time.Millisecond
+	pictures, tones := decodeMarks(t, path)
+	recordedPictures, recordedTones := decodeMarks(t, recordingPath)
+	startOffset := findMarkTime(t, recordedPictures, firstSecond) - findMarkTime(t, pictures, firstSecond)
+	for second := firstSecond; second < markedSeconds; second++ {
+		pictureError := findMarkTime(t, pictures, second) + startOffset - findMarkTime(t, recordedPictures, second)
+		toneError := findMarkTime(t, tones, second) + startOffset - findMarkTime(t, recordedTones, second)
+		if pictureError.Abs() > tolerance || toneError.Abs() > tolerance {
+			t.Errorf("second %d of the source is %v later than in the recording in the picture and %v in the audio, expected at most %v", second, pictureError, toneError, tolerance)
+		}
+	}
+}
+
+// decodeMarks returns the second of the marked source that the file at path has at each picture's time, in its picture and its audio.
+func decodeMarks(t *testing.T, path string) (pictureMarks, toneMarks []int) {
+	t.Helper()
 	// Both outputs start at the file's first instant, and have one value for each picture's duration.
 	pictures := runFFmpeg(t, newFFmpeg(fmt.Sprintf("-i %s -vf fps=%d:start_time=0,crop=2:2 -f rawvideo", path, markedFPS), "-"))
 	samples := runFFmpeg(t, newFFmpeg(fmt.Sprintf("-i %s -af aresample=%d:async=1:first_pts=0 -ac 1 -f s16le", path, markedSampleRate), "-"))
-	var pictureMarks, toneMarks []int
 	const pictureSize = 6 // 2 by 2 pixels in 4:2:0, luma first
 	for picture := range slices.Chunk(pictures, pictureSize) {
 		pictureMarks = append(pictureMarks, int(math.Round((float64(picture[0])-markedBaseLuma)/lumaStep)))
@@ -164,25 +189,20 @@ func checkMarks(t *testing.T, epoch storedEpoch) {
 		}
 		toneMarks = append(toneMarks, int(math.Round((float64(crossingCount*markedFPS)/2-markedBaseTone)/toneStep)))
 	}
-	// OBS starts the source before the stream, so the first seconds may be missing.
-	const firstSecond, tolerance = 4, 200 * time.Millisecond
-	// The median is not moved by a window in which OBS, short of CPU, repeated a picture or inserted silence.
-	findMiddle := func(marks []int, second int) time.Duration {
-		var indexes []int
-		for index, mark := range marks {
-			if mark == second {
-				indexes = append(indexes, index)
-			}
-		}
-		if len(indexes) < markedFPS*3/4 {
-			t.Fatalf("second %d of the source is in %d of %v, expected %d", second, len(indexes), marks, markedFPS)
-		}
-		return time.Duration(indexes[len(indexes)/2]) * time.Second / markedFPS
-	}
-	for second := firstSecond; second < markedSeconds; second++ {
-		expected := findMiddle(pictureMarks, firstSecond) + time.Duration(second-firstSecond)*time.Second
-		if picture, tone := findMiddle(pictureMarks, second), findMiddle(toneMarks, second); (picture-expected).Abs() > tolerance || (tone-picture).Abs() > tolerance {
-			t.Errorf("the middle of second %d of the source is at %v in the picture and %v in the audio, expected %v; the audio has %v", second, picture, tone, expected, toneMarks)
+	return pictureMarks, toneMarks
+}
+
+// findMarkTime returns the median time of second in marks, which a window with a glitch hardly moves.
+func findMarkTime(t *testing.T, marks []int, second int) time.Duration {
+	t.Helper()
+	var indexes []int
+	for index, mark := range marks {
+		if mark == second {
+			indexes = append(indexes, index)
 		}
 	}
+	if len(indexes) == 0 {
+		t.Fatalf("second %d of the source is not in %v", second, marks)
+	}
+	return time.Duration(indexes[len(indexes)/2]) * time.Second / markedFPS
 }
