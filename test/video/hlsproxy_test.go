@@ -80,7 +80,7 @@ func TestRelayWorksBehindNginx(t *testing.T) {
 		requireNoError(t, err)
 		text, _ := io.ReadAll(response.Body)
 		if response.Body.Close(); response.StatusCode != http.StatusOK {
-			t.Fatalf("a join got %s", response.Status)
+			t.Fatalf("a join got %s and the body %s", response.Status, text)
 		}
 		listURIs(t, strings.Replace(uriPattern.FindString(string(text)), c.edgeURLs[0], proxyURL, 1))
 	}
