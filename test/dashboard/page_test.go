@@ -67,19 +67,35 @@ func (p page) setInput(id, value string) {
 		"{ const input = document.getElementById(%q); input.value = %q; input.dispatchEvent(new Event('input', {bubbles: true})); }", id, value))
 }
 
-// clickElement clicks with the mouse on the element that expression gives, once it exists.
+// clickElement clicks with the mouse on the element that expression gives, once it exists. A poll's answer can move
+// the element between the measurement and the click. The page does not see such a click, and the element is measured again.
 func (p page) clickElement(expression string) {
 	p.t.Helper()
-	var point []float64
-	harness.WaitUntil(p.t, expression+" is visible", func() bool {
-		point = browser.EvaluateScript[[]float64](p.t, p.tab, fmt.Sprintf(`[%s].filter((e) => e?.checkVisibility()).flatMap((e) => {
+	harness.WaitUntil(p.t, expression+" is visible and receives a click", func() bool {
+		point := browser.EvaluateScript[[]float64](p.t, p.tab, fmt.Sprintf(`[%[1]s].filter((e) => e?.checkVisibility()).flatMap((e) => {
+			globalThis.isClicked = Boolean(e.disabled); // a disabled control has no click event
+			globalThis.clickFilter = new AbortController();
+			addEventListener("click", (event) => {
+				globalThis.isClicked ||= Boolean((%[1]s)?.contains(event.target));
+				if (!isClicked) {
+					event.preventDefault();
+					event.stopImmediatePropagation();
+				}
+			}, {capture: true, signal: clickFilter.signal});
 			e.scrollIntoView({block: "center"});
 			const box = e.getBoundingClientRect();
 			return [box.x + box.width / 2, box.y + box.height / 2];
 		})`, expression))
-		return len(point) == 2
+		if len(point) != 2 {
+			return false
+		}
+		harness.RequireNoError(p.t, chromedp.Do(p.tab, chromedp.MouseClickXY(point[0], point[1])))
+		isClicked := browser.EvaluateScript[bool](p.t, p.tab, "clickFilter.abort(), isClicked")
+		if !isClicked {
+			p.t.Logf("the click at %v missed %s", point, expression)
+		}
+		return isClicked
 	})
-	harness.RequireNoError(p.t, chromedp.Do(p.tab, chromedp.MouseClickXY(point[0], point[1])))
 }
 
 func (p page) clickButton(parentID, label string) {
