@@ -8,6 +8,9 @@
 
 **Fix:** It retries 503 too, as the manual says. `TestHLSRefusesWithoutAToken` had the same race, and waits for the upstream. No assertion has changed.
 
+Other tests also send one request right after the start, so `startCluster` now does that wait for every edge. `TestHLSRefusesWithoutAToken` failed once more on
+overloaded cores, where the edge refused a valid replay token for lack of capacity. That request now waits for capacity, and must then get the same 404.
+
 **Cost:** None.
 
 **Tests:** Those tests.

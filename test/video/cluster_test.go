@@ -5,6 +5,7 @@ package video
 import (
 	"context"
 	"math"
+	"net/http"
 	"os/exec"
 	"reflect"
 	"slices"
@@ -17,6 +18,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/lab/cluster"
 	"github.com/vokalo-live/vokalo/internal/lab/scenario"
 	"github.com/vokalo-live/vokalo/internal/origin/history"
+	"github.com/vokalo-live/vokalo/internal/relay/hls"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/test/internal/harness"
 )
@@ -64,7 +66,21 @@ func startCluster(t *testing.T, edgeCount int, modifiers ...func(*cluster.Option
 	}
 	c.ingestURL = c.getRelaySettings("central-1").PublicURL
 	c.rtmpAddress = c.ListAddresses(scenario.TierCentral, cluster.GetRTMPAddress)[0]
+	c.waitForUpstreams(t)
 	return c
+}
+
+// waitForUpstreams waits until every edge can tell that a stream is not on air. The directory may report a ready
+// cluster sooner, and an edge answers 503 meanwhile.
+func (c *testCluster) waitForUpstreams(t *testing.T) {
+	const stream = "absent"
+	token := c.signPlayToken(t, stream)
+	for _, url := range c.edgeURLs {
+		waitUntil(t, url+" has an upstream", func() bool {
+			status, _ := fetchURL(t, url+hls.FormatEntryPath(stream)+"?pin=1&token="+token)
+			return status == http.StatusNotFound
+		})
+	}
 }
 
 // withPlainHTTP is for tests with players outside a page, whose playlists can be read only from plain connections.

@@ -171,10 +171,6 @@ func TestHLSDrainWaitsForFFmpeg(t *testing.T) {
 func TestHLSRefusesWithoutAToken(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, requirePlaybackToken)
-	waitUntil(t, "the edge has an upstream", func() bool {
-		status, _ := fetchURL(t, c.edgeURLs[0]+"/v1/streams/shop/index.m3u8?token="+c.signPlayToken(t, "shop"))
-		return status != http.StatusServiceUnavailable
-	})
 	for path, expected := range map[string]int{
 		"index.m3u8": http.StatusUnauthorized,
 		"index.m3u8?token=" + c.signPlayToken(t, "other"):                   http.StatusUnauthorized,
@@ -183,7 +179,14 @@ func TestHLSRefusesWithoutAToken(t *testing.T) {
 		"broadcasts":                                                        http.StatusUnauthorized,
 		"broadcasts/latest/video.mp4?token=" + c.signReplayToken(t, "shop"): http.StatusNotFound,
 	} {
-		if status, body := fetchURL(t, c.edgeURLs[0]+"/v1/streams/shop/"+path); status != expected || !strings.Contains(body, `"code"`) {
+		var status int
+		var body string
+		// A relay that is short of CPU answers a valid replay token with 503 and a retry hint.
+		waitUntil(t, "the edge has capacity for replay", func() bool {
+			status, body = fetchURL(t, c.edgeURLs[0]+"/v1/streams/shop/"+path)
+			return expected != http.StatusNotFound || !strings.Contains(body, "full of live traffic")
+		})
+		if status != expected || !strings.Contains(body, `"code"`) {
 			t.Errorf("%.40s: got status %d and body %s, expected %d", path, status, body, expected)
 		}
 	}
