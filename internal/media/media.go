@@ -90,6 +90,7 @@ type Sample struct {
 	Data        []byte // length-prefixed NAL units or a raw AAC frame; never modified after it is returned
 
 	isRepeated bool // see Chunk.RepeatedSizes
+	movieIndex int  // how many moov boxes precede that of the sample
 }
 
 // Source is an encoder's output, roughly in decode order across tracks.

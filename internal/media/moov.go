@@ -18,6 +18,9 @@ const (
 type inputTrack struct {
 	inBandConfig *Config // see completeConfig
 
+	number     int // Sample.Track; see assignTrackNumbers
+	movieIndex int
+
 	id        uint32
 	kind      Kind      // 0 for subtitles, timecodes and the like
 	configs   []*Config // by sample description; nil for an ignored track

@@ -25,7 +25,8 @@ const (
 // ErrNotFragmented is the InputError for an MP4 that only NewFileReader can read.
 var ErrNotFragmented = NewInputError("the MP4 is not fragmented: %s, or send the file with vokalo publish --input", fragmentHint)
 
-// Reader is a Source that demultiplexes MP4 or QuickTime. A new moov box may appear between fragments. Sample.Track is the track ID.
+// Reader is a Source that demultiplexes MP4 or QuickTime. A new moov box may appear between fragments.
+// Sample.Track is the track ID in the first moov box. The tracks of a later one take over those numbers, whatever their IDs.
 type Reader struct {
 	// MaxBitrate, in bit/s, bounds the speed of the pictures that an edit list hides. 0 means segment.MaxBitrate.
 	MaxBitrate uint64
@@ -41,6 +42,8 @@ type Reader struct {
 
 	interleaver   interleaver
 	announcements []Sample
+	slots         []trackSlot
+	movieCount    int
 
 	// unread waits for its mdat box: a fragment, or the samples that a stream's moov box lists.
 	unread    []trackRun
@@ -85,8 +88,8 @@ func (r *Reader) ReadSample() (Sample, error) {
 
 func (r *Reader) loadSample(track *inputTrack, stored storedSample) (sample Sample, err error) {
 	sample = Sample{
-		Track: int(track.id), Config: stored.config, DecodeTime: stored.decodeTime, CompositionOffset: stored.compositionOffset,
-		Duration: max(stored.duration, 1), Keyframe: stored.isKeyframe, Data: stored.data,
+		Track: track.number, Config: stored.config, DecodeTime: stored.decodeTime, CompositionOffset: stored.compositionOffset,
+		Duration: max(stored.duration, 1), Keyframe: stored.isKeyframe, Data: stored.data, movieIndex: track.movieIndex,
 	}
 	if r.file == nil {
 		return sample, nil
@@ -243,11 +246,16 @@ func (r *Reader) setMovie(moov []byte) (err error) {
 			r.unread = append(r.unread, trackRun{track, samples})
 		}
 		if len(samples) > 0 || isFragmented {
-			if used = append(used, track); track.kind == Audio || !IsEmptyVideoRecord(track.configs[0].Record) {
-				r.announcements = append(r.announcements, Sample{Track: int(track.id), Config: track.configs[0]})
-			}
+			used = append(used, track)
 		}
 	}
+	r.slots = assignTrackNumbers(r.slots, used)
+	for _, track := range used {
+		if track.movieIndex = r.movieCount; track.kind == Audio || !IsEmptyVideoRecord(track.configs[0].Record) {
+			r.announcements = append(r.announcements, Sample{Track: track.number, Config: track.configs[0]})
+		}
+	}
+	r.movieCount++
 	r.hasUnread = r.unread != nil
 	r.interleaver.setTracks(used)
 	return nil

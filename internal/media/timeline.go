@@ -37,6 +37,9 @@ type timeline struct {
 	monitor skewMonitor
 	// peakAudioLag is how far audio has lately been behind its usual skew, as it is when it comes in batches.
 	peakAudioLag time.Duration
+
+	movieIndex          int // of the latest sample
+	restartedMovieIndex int // of the latest movie that began with a jump
 }
 
 // kindClock is what the tracks of one Kind share.
@@ -46,6 +49,7 @@ type kindClock struct {
 	interval      time.Duration // between its samples
 	slideDuration time.Duration // stated by its latest sample, up to maxSlideDuration
 	correction    time.Duration // added to every timestamp; see skewMonitor
+	movieIndex    int           // of its latest sample
 }
 
 // trackClock is one track's position on a timeline.
@@ -59,6 +63,7 @@ type trackClock struct {
 
 	// Of the latest sample.
 	input, step, statedDuration, arrivalTime time.Duration
+	movieIndex                               int
 
 	// A track that returns far behind the others has either stopped its clock or a backlog to deliver.
 	// It is moved to the present by provisionalShift, which is taken back if it runs ahead before provisionalUntil.
@@ -98,6 +103,7 @@ func (t *timeline) retime(clock *trackClock, sample *Sample) (moved bool) {
 		clock.shift, clock.interval = t.shift, defaultFrameInterval
 	}
 	previousShift, input := clock.shift, sample.DecodeTime+own.correction
+	t.followMovie(clock, sample, input)
 	t.followJump(clock, sample, input)
 	if sample.Duration == 0 {
 		t.followLag(clock, kind, input)
