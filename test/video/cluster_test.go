@@ -70,14 +70,16 @@ func startCluster(t *testing.T, edgeCount int, modifiers ...func(*cluster.Option
 	return c
 }
 
+// absentStream is requested only by waitForUpstreams.
+const absentStream = "absent"
+
 // waitForUpstreams waits until every edge can tell that a stream is not on air. The directory may report a ready
 // cluster sooner, and an edge answers 503 meanwhile.
 func (c *testCluster) waitForUpstreams(t *testing.T) {
-	const stream = "absent"
-	token := c.signPlayToken(t, stream)
+	token := c.signPlayToken(t, absentStream)
 	for _, url := range c.edgeURLs {
 		waitUntil(t, url+" has an upstream", func() bool {
-			status, _ := fetchURL(t, url+hls.FormatEntryPath(stream)+"?pin=1&token="+token)
+			status, _ := fetchURL(t, url+hls.FormatEntryPath(absentStream)+"?pin=1&token="+token)
 			return status == http.StatusNotFound
 		})
 	}

@@ -83,7 +83,7 @@ func TestLoadGeneratorConnectsLikeChromium(t *testing.T) {
 			// carries no request.
 			isUnused := func(connection tappedConnection) bool { return len(connection.requests) == 0 }
 			used := slices.DeleteFunc(recorder.listConnections(""), isUnused)
-			otherCount := len(used) - len(real.connections) - len(generated.connections)
+			otherCount := len(used) - len(real.connections) - len(generated.connections) - len(recorder.listConnections(absentStream))
 			t.Logf("Chromium: %v, and %d connections without media; generator: %v", real, otherCount, generated)
 			if mode == "" && otherCount > 0 {
 				t.Errorf("the watch page has %d connections beside its media's, expected 0", otherCount)
