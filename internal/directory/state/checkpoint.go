@@ -31,6 +31,7 @@ func (s *State) setIdentity(identity Identity) {
 // checkpointChange names the large part of the checkpoint that one version modified, if any.
 type checkpointChange struct {
 	stream     string // its revocation, termination or deletion
+	endedEpoch uint32 // of a termination, which State.Terminated may drop before an origin has it
 	isSales    bool
 	eventCount uint64 // added below State.SavedEventEnd
 }
@@ -107,6 +108,9 @@ func (s *State) MakeCheckpoint(lock sync.Locker, stored topology.CheckpointRepor
 	}
 	for _, item := range scan.Yielding(lock, slices.All(changes)) {
 		s.copyOrders(checkpoint, item.stream)
+		if item.endedEpoch > checkpoint.Terminations[item.stream] {
+			checkpoint.Terminations[item.stream] = item.endedEpoch
+		}
 	}
 	for _, ordered := range scan.Yielding(lock, slices.All(deletions)) {
 		s.copyOrders(checkpoint, ordered.stream)

@@ -126,19 +126,34 @@ func TestRestoreNeedsEveryOriginThatIsNotLostAndOneDisk(t *testing.T) {
 	}
 }
 
-func TestRestoreKeepsTerminations(t *testing.T) {
-	s := createIdentifiedState(t)
-	applyCommands(t, s, openShop, openShop, state.Command{End: &state.End{Stream: "shop", RevokeAt: 5}})
+func endOtherStreams(t *testing.T, s *state.State) {
 	for index := range 1100 { // more than a view holds
 		name := fmt.Sprint("other-", index)
 		applyCommands(t, s, state.Command{Open: &state.Open{Stream: name}}, state.Command{End: &state.End{Stream: name}})
 	}
+}
+
+func TestRestoreKeepsTerminations(t *testing.T) {
+	s := createIdentifiedState(t)
+	applyCommands(t, s, openShop, openShop, state.Command{End: &state.End{Stream: "shop", RevokeAt: 5}})
+	endOtherStreams(t, s)
 	restored := restoreCheckpoint(t, s, "second")
 	if epoch := makeCheckpoint(t, restored, nil).Terminations["shop"]; epoch != 2 {
 		t.Errorf("the revoked stream is ended up to epoch %d, expected 2", epoch)
 	}
 	if epoch := restored.ComputeDelta(0).Terminated["other-1099"]; epoch != 1 {
 		t.Errorf("the view has the latest ended stream with epoch %d, expected 1", epoch)
+	}
+}
+
+func TestOriginGetsATerminationThatHasLeftTheViewSinceItsCheckpoint(t *testing.T) {
+	s := createIdentifiedState(t)
+	applyCommands(t, s, openShop, openShop)
+	stored := makeCheckpoint(t, s, nil)
+	applyCommands(t, s, state.Command{End: &state.End{Stream: "shop"}})
+	endOtherStreams(t, s)
+	if epoch := makeCheckpoint(t, s, stored).Merge(stored).Terminations["shop"]; epoch != 2 {
+		t.Errorf("the stream is ended up to epoch %d, expected 2", epoch)
 	}
 }
 

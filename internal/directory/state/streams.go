@@ -110,7 +110,7 @@ func (s *State) endStream(end End) (uint32, error) {
 	}
 	s.Streams[end.Stream] = stream
 	if end.RevokeAt != 0 || s.IsUpgraded() {
-		s.appendCheckpointChange(checkpointChange{stream: end.Stream})
+		s.appendCheckpointChange(checkpointChange{stream: end.Stream, endedEpoch: stream.Epoch})
 	}
 	if stream.Epoch > s.Terminated[end.Stream].Epoch {
 		s.recordChange(change{kind: changedTermination, name: end.Stream})
