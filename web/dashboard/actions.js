@@ -31,12 +31,20 @@ function setPending(isPending) {
   dialog.setAttribute("closedby", isPending ? "none" : "closerequest");
 }
 
+/** Returns status 424, whose change is in force, as a warning, and throws any other error. @param {unknown} error */
+function convertUnsavedChange(error) {
+  if (error instanceof ApiError && error.status === 424) {
+    return { warning: error.message };
+  }
+  throw error;
+}
+
 /** @param {Action} action */
 async function performAction(action) {
   setPending(true);
   showResult("Sent. It can no longer be cancelled; waiting for the directory…");
   try {
-    const { warning } = await action.perform(getInput("confirmation-checkbox").checked);
+    const { warning } = await action.perform(getInput("confirmation-checkbox").checked).catch(convertUnsavedChange);
     actionEvents.dispatchEvent(new Event("change"));
     if (!warning) {
       dialog.close();
