@@ -6,8 +6,10 @@
 
 **Cause:** [A restarted hall](hls-numbers-fall-after-hall-restarts.md) took the age of its last stored segment from its own wall clock and the capture time. The gateway used the higher answer of the two halls.
 
-**Fix:** Such a hall also sends that segment's number and capture time. The gateway prefers the answer of a hall that had the segment live, and otherwise computes the age with its own clock. If both halls have restarted and the encoder returns at another relay, the difference of those relays' clocks still counts: no hall stores when a segment arrived.
+**Fix:** Such a hall also sends that segment's number and capture time. The gateway prefers the answer of a hall that had the segment live, and otherwise takes the median of the halls' answers and its own estimate, or the lower of two. The first fix used its own clock alone. A model testing that fix showed the same jump when the encoder returned at another relay with a wrong clock.
+
+**Still open:** If both halls have restarted, an error of the clock that dated the last segment counts, also at the same relay. No hall stores when a segment arrived, so a fix needs a change of the stored format. `TestFirstNumberDoesNotDependOnTheClockOfThePreviousRelay` is skipped while that lasts.
 
 **Cost:** Two optional fields in the answer to an open, which 547cd82 ignores.
 
-**Tests:** `TestFirstNumberDoesNotDependOnTheClockOfARestartedHall`; `outages/hall-clock-breaks-hls-numbers.py`, also with `TRIGGER=relay`.
+**Tests:** `TestFirstNumberDoesNotDependOnTheClockOfARestartedHall`, `TestOneWrongClockDoesNotChangeTheFirstNumberAfterARestartOfBothHalls`, `outages/relay-clock-breaks-hls-numbers.py`; `outages/hall-clock-breaks-hls-numbers.py`, also with `TRIGGER=relay`.

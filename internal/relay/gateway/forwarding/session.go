@@ -123,7 +123,7 @@ func (s *Session) openLocked(hall int, conn Link) {
 func (s *Session) handleOpenResultLocked(now time.Time, hall int, result wire.OpenResult) {
 	state := &s.halls[hall]
 	state.isAccepted = result.Outcome == wire.OpenAccepted
-	if number := s.numberAnswers.add(now, result); !s.isAdmitted || number > s.firstNumber {
+	if number := s.numberAnswers.add(now, hall, result); !s.isAdmitted || number > s.firstNumber {
 		s.firstNumber = number
 	}
 	s.firstDiscontinuity = max(s.firstDiscontinuity, result.FirstDiscontinuity)
