@@ -14,6 +14,9 @@ Models testing the fixes left these. None has a script. "Read" means that it com
 - A show that closely followed another during a restore merged with it.
 - In a full cluster, a show that outgrows its declared bitrate goes off air and queues.
 - Seeds 612, 820 and 826 failed on f8bfb62, seed 130 on 336f294, and seed 34 on 964a2812. Any change of timing moves such failures to other seeds.
+- With 16 edges, 5 streams and 800 newcomers, the parents' reservations reached 148% of their limit, and 74 of 80 admitted viewers missed segments. The load average was 315, and three other sizes passed.
+- `history/audit`'s `mixed` and `overlap` failed at load averages of 170 to 315.
+- Under CPU overload, HLS sessions that were displaced during an interruption got 503 for listed filler, once the seller's next epoch was only stored.
 
 ## Read
 
@@ -21,6 +24,11 @@ Models testing the fixes left these. None has a script. "Read" means that it com
 - Hot streams' extra slots do not count against the halls' egress, and streams that the CDN serves may be shed first.
 - ffmpeg's limit of 8 redirects may end a queued wait.
 - A key rotation drops the retirement markers from the keys. The shared keys stayed refused after a restore nevertheless.
+- The origins' queue of sellers is ordered by the gateways' wall clocks.
+- A hall that restarts while its peer is down forgets known damage.
+- Halls that are restored from one backup share a store identity, which may defeat the check for the files of two disks.
+- A POST with `lower=1` may get 204 with only its lowest rendition stored.
+- A spooled backlog whose relay stays down for over 10 minutes needs a token that may have expired.
 
 ## Not tested from outside
 

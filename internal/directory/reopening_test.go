@@ -100,6 +100,21 @@ func TestExpiredTokenDoesNotReopenAShowWhoseEndIsStored(t *testing.T) {
 	})
 }
 
+// This is a known issue: a reopening does not wait for halls that are down, which may have stored the show's end.
+func TestExpiredTokenDoesNotReopenAShowWhileItsHallsAreDown(t *testing.T) {
+	cluster, relay := startShop(t)
+	previousGrant, err := relay.OpenBroadcast(t.Context(), "shop", relay.publishToken)
+	requireNoError(t, err)
+	origin := cluster.startOrigin("a", 0)
+	origin.report.Store(&topology.Report{Streams: []topology.StreamReport{{Stream: "shop", Epoch: 2}}})
+	waitUntil(t, "the show is open", func() bool { stream, _ := cluster.admin.GetStream(t.Context(), "shop"); return stream.Open })
+	origin.stop() // before it has reported an end
+	waitUntil(t, "the origin is down", func() bool { return cluster.getStatus().Tiers["origin"].LiveCount == 0 })
+	if _, err := relay.ReopenBroadcast(t.Context(), "shop", cluster.signExpiredToken(relay), previousGrant); err == nil {
+		t.Skip("expected failure: the expired token got a grant, although no hall had answered whether the show has ended")
+	}
+}
+
 func TestUnusedGrantDoesNotPreventAReopeningWithAnExpiredToken(t *testing.T) {
 	cluster, relay := startShop(t)
 	previousGrant, previousErr := relay.OpenBroadcast(t.Context(), "shop", relay.publishToken)

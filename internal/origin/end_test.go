@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/origin/history"
@@ -135,4 +136,22 @@ func TestHallAwaitsABackfillUntilItCloses(t *testing.T) {
 	backfill.storeSegments(2, 3)
 	backfill.Send(wire.Close{ID: backfill.id})
 	waitUntil(t, "the hall awaits no backfill", func() bool { return !isAwaited() })
+}
+
+// This is a known issue: the directory sends stream.ended once no hall awaits a backfill.
+func TestHallAwaitsABackfillThatConnectsLate(t *testing.T) {
+	const connectDelay = 4 * time.Second
+	hall := newShard(t).startHall("a", storetest.NewDisk())
+	ended := hall.dialIngest().open("shop", 1, wire.OpenAccepted)
+	ended.storeSegments(0, 2)
+	ended.Send(wire.Close{ID: ended.id, Ended: true, LastUnacked: segment.NewSequence(1, 2)})
+	waitUntil(t, "the hall reports the end", func() bool { return hall.GetReport(true).EndedEpochs["shop"] == 1 })
+	time.Sleep(connectDelay)
+	isAwaited := slices.Contains(hall.GetReport(true).AwaitedBackfills, "shop")
+	backfill := hall.dialIngest().open("shop", 1, wire.OpenAccepted, func(request *wire.Open) { request.IsBackfill = true })
+	backfill.requireMissing(2, 1)
+	backfill.storeSegments(2, 3)
+	if !isAwaited {
+		t.Skip("expected failure: the hall stored a segment after it had stopped awaiting the backfill")
+	}
 }

@@ -6,7 +6,9 @@
 
 **Cause:** Since b4ff32f2, `checkOnAir` takes an open show that no origin reports to be the caller's. Each grant restarts the show's timeout, and a new leader has no reports yet.
 
-**Fix:** The periodic requests no longer work, since 73d49196 refuses a reopening after a later grant. `checkOnAir` now also refuses an epoch that an origin reports as ended. Without a report of the epoch, it waits until each origin of the shard that is alive has [looked up the stored end](end-lost-at-restart-of-halls.md), so the length of the outage does not matter. It does not wait for origins that are down, since a reopening in an outage of both halls would then lose its backlog. An end that only those know of cannot be seen.
+**Fix:** The periodic requests no longer work, since 73d49196 refuses a reopening after a later grant. `checkOnAir` now also refuses an epoch that an origin reports as ended. Without a report of the epoch, it waits until each origin of the shard that is alive has [looked up the stored end](end-lost-at-restart-of-halls.md), so the length of the outage does not matter. It does not wait for origins that are down, since a reopening in an outage of both halls would then lose its backlog.
+
+**Still open:** An end that only halls which are down know of cannot be seen, so the token then gets a grant. Only the stream's latest broadcaster can use this, and an operator's end or a revocation stops it. `TestExpiredTokenDoesNotReopenAShowWhileItsHallsAreDown` is skipped while that lasts. Refusing the grant was not tried again, since it loses media.
 
 **Cost:** With an expired token, a reopening just after a restart of the halls can wait about 3 s longer.
 
