@@ -54,7 +54,9 @@ lint: ## Run gofmt, go vet and staticcheck on all Go code
 	GOOS=darwin go vet ./...
 	staticcheck=$$(go tool -n staticcheck) && cd test/faults/history/audit && go vet ./... && $$staticcheck ./...
 
-lint-scripts: ## Lint the fault cases; needs ruff, and `npm ci` in web/
+lint-scripts: ## Lint the fault cases and other scripts; needs ruff, shellcheck, luacheck, and `npm ci` in web/
+	shellcheck .ci/* deploy/*.sh
+	luacheck --quiet test/video/obs.lua
 	ruff check --no-cache test/faults
 	ruff format --no-cache --check test/faults
 	cd test/faults/player && ../../../web/node_modules/.bin/eslint .

@@ -22,3 +22,7 @@ and its tolerance went from 200 to 150 ms. The largest difference in 16 runs was
 **Cost:** the test takes 8 s longer, beside other tests.
 
 **Tests:** `TestOBS` passed 16 of 16 runs, eight at a time on eight cores of an overloaded machine.
+
+**Review:** a model that had not written the change read it, with the changes to `clickElement` and `TestHLSRefusesWithoutAToken`. The stored frames
+are still compared with the recording's by hash and time. The marks no longer judge OBS's own pace, and judge the product's with a smaller tolerance.
+A missed click is repeated only if the page never saw it, and every expected status is unchanged.

@@ -1,14 +1,18 @@
 -- Runs OBS's part of TestOBS: once OBS records, it starts the stream, plays the source once, and stops both outputs.
 -- OBS 29 cannot be stopped by SIGINT, since its handler runs the user interface's code and often crashes.
+-- luacheck: read globals obslua, globals script_tick, max line length 140
 local obs = obslua
 
 -- An output that starts second gets its first frame at the shared encoder's next keyframe.
+---@param output userdata?
+---@return boolean
 local function has_frames(output)
   local result = output ~= nil and obs.obs_output_get_total_frames(output) > 0
   obs.obs_output_release(output)
   return result
 end
 
+---@return integer
 local function get_media_state()
   local source = obs.obs_get_source_by_name("file")
   local state = obs.obs_source_media_get_state(source)
@@ -22,6 +26,7 @@ local function show_source()
   obs.obs_source_release(source)
 end
 
+---@param is_done fun(): boolean
 local function wait_until(is_done)
   while not is_done() do
     coroutine.yield()
