@@ -6,8 +6,12 @@ import { findLastTimes, findTimescales, removeFrames } from "./boxes.js";
 export class OverlapFilter {
   /** The next fragments continue those that were appended, and may repeat their frames. */
   #mayOverlap = false;
-  /** The latest segment if a part of it was loaded, or NaN. */
-  #partedNumber = NaN;
+  /**
+   * The latest segments of which a part was loaded. hls.js discards a part that arrives after the playlist has stopped
+   * listing parts, and may then load the segment before it.
+   * @type {number[]}
+   */
+  #partedNumbers = [];
   /** @type {Map<number, bigint>} the decode time of the last appended frame, by track ID */
   #lastTimes = new Map();
 
@@ -32,8 +36,12 @@ export class OverlapFilter {
    * @param {boolean} isPart or else all of it
    */
   recordLoad(number, isPart) {
-    this.#mayOverlap = !isPart && number === this.#partedNumber;
-    this.#partedNumber = isPart || this.#mayOverlap ? number : NaN;
+    this.#mayOverlap = !isPart && this.#partedNumbers.includes(number);
+    if (isPart) {
+      this.#partedNumbers = [...this.#partedNumbers.filter((other) => other === number - 1), number];
+    } else if (!this.#mayOverlap) {
+      this.#partedNumbers = [];
+    }
   }
 
   forgetFrames() {

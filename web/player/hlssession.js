@@ -3,7 +3,7 @@
 
 import { Answer } from "./body.js";
 import { HedgeBudget, sleep } from "./damping.js";
-import { parseMediaPlaylist, parseMultivariant } from "./m3u8.js";
+import { formatSegmentKey, parseMediaPlaylist, parseMultivariant } from "./m3u8.js";
 import { getRelay, raceCandidates, sendRequest } from "./race.js";
 
 /** @import {ReadListener} from "./body.js" */
@@ -61,7 +61,7 @@ export class HlsSession {
   #cdnSteeringUrl;
   #nextSteeringAt;
   #hedges = new HedgeBudget();
-  /** @type {Map<string, Map<string, string>>} MediaPlaylist.urls of the latest playlist at each URL */
+  /** @type {Map<string, Map<string, string>>} MediaPlaylist.urls of the latest playlist at each URL, and earlier parts */
   #mediaUrls = new Map();
   /** @type {MediaPlaylist[]} the furthest playlist of each variant */
   #playlists = [];
@@ -220,7 +220,11 @@ export class HlsSession {
    */
   async #readPlaylist(answer, silenceTimeoutMs) {
     const playlist = parseMediaPlaylist(await answer.readText(silenceTimeoutMs), answer.url);
-    this.#mediaUrls.set(answer.requestedUrl.split("?")[0], playlist.urls);
+    const playlistUrl = answer.requestedUrl.split("?")[0];
+    // hls.js finishes a segment that it began in parts, even if the playlist has since stopped listing them.
+    const previousUrls = [...(this.#mediaUrls.get(playlistUrl) ?? [])];
+    const partUrls = previousUrls.filter(([key]) => playlist.urls.has(formatSegmentKey(parseInt(key))));
+    this.#mediaUrls.set(playlistUrl, new Map([...partUrls, ...playlist.urls]));
     return playlist;
   }
 

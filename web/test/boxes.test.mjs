@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { delayLeadingVideo, findStartTime } from "../player/boxes.js";
+import { delayLeadingVideo, findLastTimes, findStartTime } from "../player/boxes.js";
 import { OverlapFilter } from "../player/hlsoverlap.js";
 
 function encodeWords(...words) {
@@ -63,4 +63,20 @@ test("a segment is appended without the frames of its parts, unless an initializ
   buffer.appendBuffer(new Uint8Array(encodeBox("moov", encodeTrack(90_000))));
   buffer.appendBuffer(encodeSegment());
   assert.deepEqual(appended.at(-1), encodeSegment());
+});
+
+test("a segment is appended without the frames of its parts after hls.js has discarded a part of the next one", () => {
+  const [filter, appended] = [new OverlapFilter(), []];
+  const buffer = { appendBuffer: (data) => appended.push(data) };
+  filter.attachBuffer(buffer);
+  const encodeFrame = (time) => encodeMovieFragment(encodeRun(1, time, 100, [[3000, 70, 0, 0]]));
+  filter.recordLoad(7, true);
+  buffer.appendBuffer(encodeFrame(0));
+  filter.recordLoad(8, true);
+  filter.recordLoad(7, false);
+  buffer.appendBuffer(encodeFrame(0));
+  assert.equal(findLastTimes(appended.at(-1)).size, 0);
+  filter.recordLoad(8, false);
+  buffer.appendBuffer(encodeFrame(3000));
+  assert.deepEqual(appended.at(-1), encodeFrame(3000));
 });

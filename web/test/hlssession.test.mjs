@@ -70,3 +70,17 @@ test("playback starts in a segment that has a keyframe", () => {
     [3.8, 3.5, 1.8, 1],
   );
 });
+
+test("a part that has left the playlist can be loaded while its segment is listed", async (t) => {
+  let text = formatPlaylist("a", 8).replace("#EXTINF", `#EXT-X-PART:DURATION=0.2,URI="a7.0.m4s"\n#EXTINF`);
+  const { session } = createSession(t, ["a"], (_, name) => new Response(name === "live.m3u8" ? text : name));
+  const loadPart = async () => {
+    await session.loadPlaylist(0, "", signal);
+    return new TextDecoder().decode(await session.loadMedia(0, "7.0.m4s", () => {}, signal));
+  };
+  assert.equal(await loadPart(), "a7.0.m4s");
+  text = formatPlaylist("a", 8);
+  assert.equal(await loadPart(), "a7.0.m4s");
+  text = formatPlaylist("a", 9);
+  await assert.rejects(loadPart());
+});
