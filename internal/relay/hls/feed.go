@@ -236,9 +236,11 @@ func (f *feed) addEntry(entry *live.Entry) {
 func (f *feed) findPreviousTimelineEnd(item *playlist.Item) uint64 {
 	epoch, index, status := item.Name.Sequence.Epoch(), uint64(item.Name.Sequence.Index()), &f.status
 	followsEpoch := status.Show != 0 && status.Show < epoch || epoch == status.Broadcast.Epoch && status.Previous.Epoch != 0
+	// A broadcaster keeps its timeline when it adds or drops its higher renditions.
+	commonCount := min(len(item.Ladder), len(f.previousLadder))
+	hasOtherRenditions := !slices.Equal(item.Ladder[:commonCount], f.previousLadder[:commonCount])
 	// A discontinuity number is at most its epoch, so no earlier epoch has one that equals this epoch.
-	isNewTimeline := item.Source.Discontinuity == uint64(epoch) ||
-		len(f.previousLadder) > 0 && item.Source.Discontinuity > 1 && !slices.Equal(item.Ladder, f.previousLadder)
+	isNewTimeline := item.Source.Discontinuity == uint64(epoch) || item.Source.Discontinuity > 1 && hasOtherRenditions
 	// A pause has taken numbers, and may have been in this epoch or before it.
 	if item.IsOpaque || !followsEpoch || !isNewTimeline || item.Name.Shift != 0 || item.Source.Media <= index {
 		return 0

@@ -94,6 +94,7 @@ func TestLeadingGapsHaveTheDiscontinuityNumbersOfTheirEpochs(t *testing.T) {
 		{"reconnect that the status does not name", 2, 1, 0, 3, "", 1, 2},
 		{"change of ladder after a reopening", 3, 1, 2, 2, "source", 1, 2},
 		{"reopening on the same timeline", 2, 1, 1, 2, "low", 1, 1},
+		{"upgrade from the lowest rendition", 3, 2, 2, 2, "low", 2, 2},
 		{"first epoch of a show", 2, 2, 0, 2, "", 2, 2},
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -104,6 +105,9 @@ func TestLeadingGapsHaveTheDiscontinuityNumbersOfTheirEpochs(t *testing.T) {
 				status.Previous = status.Broadcast
 				status.Previous.Epoch, status.Previous.Renditions = test.previousEpoch, slices.Clone(status.Broadcast.Renditions)
 				status.Previous.Renditions[0].Name = test.previousName
+				if strings.HasPrefix(test.name, "upgrade") {
+					status.Previous.Renditions = status.Previous.Renditions[:1]
+				}
 			}
 			c.stream.SetStatus(status)
 			c.epoch, c.index, c.discontinuity = test.epoch, test.firstCachedIndex, test.discontinuity
