@@ -24,8 +24,10 @@ def judge_still_picture(start: float, end: float, keyframe_interval: int, pauses
     tags = read_tags(encode_media("input.flv", 12, *options, "-g", str(keyframe_interval), video_filter=video_filter))
     deploy_cluster()
     client = RtmpClient().start_publishing("shop")
-    client.send_tags(tag for tag in tags if tag.timestamp_ms < 5000)
-    wait_until(lambda: "broadcast opened" in read_log("central-0"), "admission of the broadcast")
+    # An RTMP broadcast starts at its admission: the relay keeps only 2 s until then.
+    client.send_tags(tag for tag in tags if tag.timestamp_ms < 1700)
+    wait_until(lambda: "broadcaster connected" in read_log("central-0"), "admission of the broadcast")
+    client.send_tags(tag for tag in tags if 1700 <= tag.timestamp_ms < 5000)
     for node_id in REPLICAS if pauses_directory else ():
         start_thread(pause_process, processes[node_id], 9)
     client.send_tags(tag for tag in tags if tag.timestamp_ms >= 5000)

@@ -16,7 +16,7 @@ from hls_harness import IS_CONTROL, Cluster, run_case
 def check_backfill(cluster: Cluster) -> tuple[bool, str]:
     cluster.kill_node("edge-3")
     backlog = Backlog(cluster)
-    backlog.cut_site()
+    backlog.create_backlog()
     backlog.end_broadcasts()
     for publisher in backlog.publishers.values():
         publisher.send_signal(signal.SIGSTOP)

@@ -6,10 +6,14 @@ import * as h from "./harness.mjs";
 await h.deployCluster({ relayIds: ["central-0", "central-1"] });
 const page = await h.openPlayer("viewer", { relays: [h.nodes["central-1"].url], stream: "shop", useHls: true, mode: "realtime" });
 h.startEncoder("shop", { keyframeSeconds: 20, options: ["-sc_threshold", 0] });
-await page.waitUntilPlaying();
+const countFrames = () => page.evaluate("video.getVideoPlaybackQuality().totalVideoFrames");
+// A start that lacks CPU can show a few frames, and then none until the next keyframe.
+await h.waitUntil(async () => {
+  const initialCount = await countFrames();
+  return (await page.isPlaying()) && (await countFrames()) - initialCount >= 13;
+}, "second of playback at the encoder's 15 frames/s");
 page.link.delayMs = h.IS_CONTROL ? 0 : 250;
 await h.sleepSeconds(6);
-const countFrames = () => page.evaluate("video.getVideoPlaybackQuality().totalVideoFrames");
 const before = await countFrames();
 await h.sleepSeconds(8); // the position also passes the 10 s that the player keeps behind it
 const frameCount = (await countFrames()) - before;
