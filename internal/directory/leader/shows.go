@@ -163,7 +163,7 @@ func (t *Tracker) PlanShows(
 	}
 	timers := make(map[string]showTimer, len(t.showTimers))
 	update.Adopted = map[string]uint32{}
-	inputlessShows := map[int][]string{}
+	inputlessShows, endedShows := map[int][]string{}, map[string]uint32{}
 	for name, input := range scan.Locking(t.Lock, maps.All(inputs)) {
 		stream, isKnown := replicated.Streams[name]
 		isAdopted := isUpgraded && input.epoch > stream.Epoch
@@ -188,6 +188,9 @@ func (t *Tracker) PlanShows(
 		if situation.isOpen && !input.isLive {
 			shard := replicated.FindStreamShard(name)
 			inputlessShows[shard] = append(inputlessShows[shard], name)
+			if input.endedEpoch >= situation.show.Epoch {
+				endedShows[name] = input.endedEpoch
+			}
 			timer := t.showTimers[name]
 			if !situation.isShardHeard || timer.grantedEpoch != stream.Epoch {
 				timer = showTimer{activeAt: now, lostAt: now, grantedEpoch: stream.Epoch}
@@ -214,7 +217,7 @@ func (t *Tracker) PlanShows(
 		slices.Sort(names)
 	}
 	t.Lock.Lock()
-	t.showTimers, t.inputlessShows = timers, inputlessShows
+	t.showTimers, t.inputlessShows, t.endedShows = timers, inputlessShows, endedShows
 	t.Lock.Unlock()
 	slices.SortFunc(update.Changes, func(a, b state.ShowChange) int { return cmp.Compare(a.Stream, b.Stream) })
 	return update

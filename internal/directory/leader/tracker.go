@@ -122,6 +122,7 @@ type Tracker struct {
 	ladderStreams  []string
 	showTimers     map[string]showTimer // owned by PlanShows
 	inputlessShows map[int][]string     // by shard; replaced by PlanShows
+	endedShows     map[string]uint32    // see GetEndedEpoch; replaced by PlanShows
 	eventSaver     eventSaver
 	deltas         deltaCache
 	nextCapacityIn time.Duration
