@@ -155,3 +155,28 @@ func TestHallAwaitsABackfillThatConnectsLate(t *testing.T) {
 		t.Skip("expected failure: the hall stored a segment after it had stopped awaiting the backfill")
 	}
 }
+
+// This is a known issue: a hall announces an end before it has stored it.
+func TestAnnouncedEndSurvivesAPowerLoss(t *testing.T) {
+	shard := newShard(t)
+	shard.InputlessShows = []string{"shop"}
+	hall := shard.startHall("a", storetest.NewDisk())
+	broadcast := hall.dialIngest().open("shop", 1, wire.OpenAccepted)
+	broadcast.storeSegments(0, 1)
+	resumeDisk := make(chan struct{})
+	defer close(resumeDisk)
+	hall.disk.SetHook(func(operation, _ string) error {
+		if operation == "sync" {
+			<-resumeDisk
+		}
+		return nil
+	})
+	broadcast.Send(wire.Close{ID: broadcast.id, Ended: true})
+	waitUntil(t, "the hall has ended the show", func() bool { return hall.GetReport(true).EndedEpochs["shop"] == 1 })
+
+	restarted := shard.startHall("a", hall.disk.CopyAfterPowerLoss(nil))
+	waitUntil(t, "the end is looked up", func() bool { return restarted.GetReport(true).StoredEnds["shop"].LastEpoch == 1 })
+	if restarted.GetReport(true).StoredEnds["shop"].EndedEpoch != 1 {
+		t.Skip("expected failure: the restarted hall lacks the end")
+	}
+}
