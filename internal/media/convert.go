@@ -1,9 +1,6 @@
 package media
 
-import (
-	"errors"
-	"slices"
-)
+import "errors"
 
 // ConvertChunks changes chunks, which start with a segment, to fit an epoch of the layout target. Each keyframe of another
 // layout gets its parameter sets in band. Renditions are matched from the highest down, and the lowest fills any that
@@ -32,18 +29,10 @@ func ConvertChunks(chunks []Chunk, target *Layout) error {
 }
 
 // convertPart returns the part of renditionIndex for a segment that has targetInit.
-func (c *Chunk) convertPart(renditionIndex int, targetInit []byte) (part []byte, err error) {
-	init, fragments := c.Layout.getInit(renditionIndex), c.Parts[renditionIndex]
-	if c.Offset == 0 {
-		payload, err := ParsePayload(fragments)
-		if err != nil {
-			return nil, err
-		}
-		part, fragments = AppendPayloadHeader(nil, targetInit, payload.StartTime, payload.Numbers), payload.Fragments
-	}
-	configs, initErr := ParseInit(init)
+func (c *Chunk) convertPart(renditionIndex int, targetInit []byte) ([]byte, error) {
+	part, readErr := c.decodePart(renditionIndex)
+	configs, initErr := ParseInit(c.Layout.getInit(renditionIndex))
 	targetConfigs, targetErr := ParseInit(targetInit)
-	samples, readErr := ReadAllSamples(slices.Concat(init, fragments))
 	if err := errors.Join(initErr, targetErr, readErr); err != nil {
 		return nil, err
 	}
@@ -53,14 +42,14 @@ func (c *Chunk) convertPart(renditionIndex int, targetInit []byte) (part []byte,
 			return nil, errors.New("the audio format, the rotation or the size of the length fields has changed")
 		}
 	}
-	runs := make([][]Sample, len(configs))
-	for _, sample := range samples {
-		if sample.Config.Kind == Video && sample.Keyframe {
-			sample.Data = InsertParameterSets(sample.Config, sample.Data)
-		}
-		runs[sample.Track-1] = append(runs[sample.Track-1], sample)
+	if c.Offset == 0 {
+		payload, _ := ParsePayload(part.header) // decodePart has parsed it
+		part.header = AppendPayloadHeader(nil, targetInit, payload.StartTime, payload.Numbers)
 	}
-	header := fieldReader{rest: findBox(fragments, "moof", "mfhd")}
-	header.getUint32() // version and flags
-	return AppendFragment(part, header.getUint32(), runs), nil
+	for index := range part.runs[videoRunIndex] {
+		if picture := &part.runs[videoRunIndex][index]; picture.Keyframe {
+			picture.Data = InsertParameterSets(picture.Config, picture.Data)
+		}
+	}
+	return part.encode(), nil
 }

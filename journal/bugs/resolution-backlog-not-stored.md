@@ -10,7 +10,7 @@
 
 A segment with a `moov` of its own was rejected: a replay compares only the segments on both sides of an epoch's start, so it would miss the change if the encoder reconnects in the new resolution.
 
-Still not stored: another audio format or rotation, which cannot change in band, and a chunk above the gateway's burst of the previous declaration.
+Still not stored: another audio format or rotation, which cannot change in band, and [a picture](large-chunk-ends-extension.md) above the gateway's burst of the previous declaration.
 
 **Cost:** The epoch's description names the earlier resolution. Unless the show's epochs differ in their codec parameters, the other keyframes of a saved show have no parameter sets, so a player that seeks out of the backlog must restore those of the `moov`. Browsers were not tested on such a replay.
 

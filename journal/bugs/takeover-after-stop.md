@@ -8,6 +8,6 @@
 
 **Fix:** After `superseded` the relay reads an RTMP input for 0.3 s without pacing, and holds its chunks. If the input ends, they are added to the superseded epoch as a backfill. `Publisher.ExtendEpoch` now continues the incomplete segment, since the halls may have its first parts. The same 40 runs then lost nothing. A POST or a pipe is unchanged: it gets the error.
 
-**Cost:** An encoder that is still sending learns of the takeover up to 0.5 s later. Up to 32 MiB are held meanwhile. Media that takes longer to arrive, or that outgrows the epoch's declaration, is discarded as before.
+**Cost:** An encoder that is still sending learns of the takeover up to 0.5 s later. Up to 32 MiB are held meanwhile. Media that takes longer to arrive is discarded as before.
 
 **Tests:** `TestInputThatEndedBeforeATakeoverIsStoredWhole` failed without the fix. `TestRunningInputStopsAfterATakeover`, `TestBackfillCompletesTheSegmentThatATakeoverInterrupted`. `ingest/takeover-after-stop.py` lacked 105 of 285 pictures without the fix, and passed 3 of 3.

@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/vokalo-live/vokalo/client"
 	"github.com/vokalo-live/vokalo/internal/media"
+	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
 const (
@@ -131,7 +133,13 @@ func (b *broadcaster) extendSuspendedEpoch(ctx context.Context) (err error) {
 	if extension.publisher, err = extension.publisher.extendEpoch(); err != nil {
 		return err
 	}
-	tokenLimiter, conversionErr := extension.newLimitLimiter(), media.ConvertChunks(b.backlog, extension.layout)
+	return errors.Join(b.writeExtension(), extension.publisher.Suspend(ctx))
+}
+
+// writeExtension writes the backlog, of which nothing is sent, to the current epoch as a backfill.
+func (b *broadcaster) writeExtension() (err error) {
+	extension := &b.current
+	tokenLimiter, lossErr, droppedCount := extension.newLimitLimiter(), media.ConvertChunks(b.backlog, extension.layout), 0
 	for err == nil && b.sentCount < len(b.backlog) && b.backlog[b.sentCount].Layout == extension.layout {
 		chunk := &b.backlog[b.sentCount]
 		if b.sentCount == 0 {
@@ -139,13 +147,41 @@ func (b *broadcaster) extendSuspendedEpoch(ctx context.Context) (err error) {
 		}
 		if fits := extension.limiter.Charge(&chunk.Chunk) == nil; fits && tokenLimiter.Charge(chunk.OmitRepeatedSizes()) == nil {
 			err = b.writeChunk(chunk)
-		} else if fits || b.sentCount == 0 {
+		} else if fits {
 			break
+		} else if b.sentCount == 0 {
+			var count int
+			count, err = b.shrinkFirstChunk()
+			droppedCount += count
 		} else if err = b.closeSegment(); err == nil {
 			err = b.restartSegment(b.getFirstSegment())
 		}
 	}
-	return errors.Join(conversionErr, err, b.closeSegment(), extension.publisher.Suspend(ctx))
+	if droppedCount > 0 {
+		lossErr = errors.Join(lossErr, fmt.Errorf("%d pictures exceed %v of the declared bitrate, or depend on one that does", droppedCount, wire.IngestBurst))
+	}
+	return errors.Join(lossErr, err, b.closeSegment())
+}
+
+// shrinkFirstChunk splits the backlog's first chunk, which exceeds the current epoch's burst allowance. If that chunk has
+// only one picture, it drops the picture and its dependents from the renditions that are too large, and returns their number.
+func (b *broadcaster) shrinkFirstChunk() (droppedCount int, err error) {
+	halves, err := media.SplitChunk(&b.backlog[0])
+	if halves != nil {
+		b.backlog = slices.Replace(b.backlog, 0, 1, halves...)
+		return 0, nil
+	}
+	for index := 0; index < len(b.current.renditions) && err == nil; index++ {
+		limiter, chunk := wire.NewBitrateLimiter(b.current.renditions[index:index+1]), b.backlog[0].Chunk
+		if chunk.Parts = chunk.Parts[index : index+1]; limiter.Charge(&chunk) != nil {
+			var count int
+			if count, err = media.DropPictures(b.backlog, index); count == 0 && err == nil {
+				err = fmt.Errorf("the audio of one chunk exceeds %v of the declared bitrate", wire.IngestBurst)
+			}
+			droppedCount += count
+		}
+	}
+	return droppedCount, err
 }
 
 // delayContinuation returns publisher after continuationDelay, unless the halls have fenced it by then. A successor ends

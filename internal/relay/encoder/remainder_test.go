@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/hex"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -54,7 +55,7 @@ func TestFencedContinuationSendsNothing(t *testing.T) {
 }
 
 func TestFencedRemainderIsStoredInThePreviousEpoch(t *testing.T) {
-	for _, bitrate := range []int{1_000_000, 2_500_000} { // the segments of the latter must be split
+	for _, bitrate := range []int{1_000_000, 2_500_000, 10_000_000} { // the second needs split segments, and the third split chunks
 		run := newReopeningRun(nil)
 		run.modify, run.continuationErr = padVideo(10*time.Second, bitrate), client.ErrSuperseded
 		err, end := run.publish(t), time.Duration(0)
@@ -66,6 +67,39 @@ func TestFencedRemainderIsStoredInThePreviousEpoch(t *testing.T) {
 		}
 		if err != nil || (end-runDuration).Abs() > 50*time.Millisecond || len(run.epochs[1].segments) > 0 || run.epochs[0].ended {
 			t.Errorf("%d bit/s: got error %v with %v in the first epoch, expected none and %v, and no end", bitrate, err, end, runDuration)
+		}
+	}
+}
+
+func TestLargePicturesInAFencedRemainderLoseNoOtherGroup(t *testing.T) {
+	const largeTime, frameRate = 12 * time.Second, 30
+	for name, test := range map[string]struct{ largeCount, largeSize, expectedLossCount int }{
+		"large chunk":    {frameRate, 40_000, 0},
+		"large keyframe": {1, 200_000, frameRate},
+	} {
+		run, counts := newReopeningRun(nil), map[media.Kind]int{}
+		pad, largeCount := run.modify, test.largeCount
+		run.continuationErr, run.modify = client.ErrSuperseded, func(sample *media.Sample) (time.Duration, error) {
+			if sample.Config.Kind == media.Video && sample.DecodeTime >= largeTime-time.Millisecond && largeCount > 0 {
+				sample.Data, largeCount = slices.Concat(sample.Data, make([]byte, test.largeSize)), largeCount-1
+			}
+			counts[sample.Config.Kind]++
+			return pad(sample)
+		}
+		if err := run.publish(t); err != nil {
+			t.Fatal(err)
+		}
+		for _, stored := range run.epochs[0].segments {
+			samples, err := media.ReadAllSamples(stored.Payload)
+			if err != nil {
+				t.Fatal(err)
+			}
+			for _, sample := range samples {
+				counts[sample.Config.Kind]--
+			}
+		}
+		if counts[media.Video] != test.expectedLossCount || counts[media.Audio] != 0 {
+			t.Errorf("%s: %d pictures and %d audio frames are not stored, expected %d and 0", name, counts[media.Video], counts[media.Audio], test.expectedLossCount)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package encoder
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/vokalo-live/vokalo/client"
@@ -48,10 +49,26 @@ func (t *takeover) chargeChunk(chunk *packagedChunk) error {
 	return nil
 }
 
+// holdBacklog adds to takeover.calls the chunks that would have needed another epoch.
+func (b *broadcaster) holdBacklog() error {
+	if b.sentCount == len(b.backlog) {
+		return nil
+	} else if err := b.restartSegment(b.getFirstSegment()); err != nil { // sendBacklog has called closeSegment
+		return err
+	} else if err := b.writeExtension(); err != nil || len(b.backlog) == 0 {
+		return err
+	}
+	return fmt.Errorf("the last %v exceed the token's bitrate", b.getBacklogDuration().Round(time.Millisecond))
+}
+
 // finishTakeover returns the error that ends the broadcast, given that of reading. If the input has ended by itself after
 // a takeover, it adds the held chunks to the superseded epoch in the background.
 func (b *broadcaster) finishTakeover(readErr error) error {
 	held, superseded := b.takeover, b.current.publisher
+	var backlogErr error
+	if held != nil && readErr != held.err {
+		backlogErr = b.callGuarded(b.holdBacklog)
+	}
 	if b.takeover, b.readsAfterTakeover = nil, false; held == nil || readErr == held.err {
 		return readErr
 	}
@@ -64,7 +81,7 @@ func (b *broadcaster) finishTakeover(readErr error) error {
 			}
 			err = errors.Join(err, extension.Suspend(stops.ctx))
 		}
-		if err != nil {
+		if err = errors.Join(err, backlogErr); err != nil {
 			b.logger.Warn("the last media of a superseded encoder is not stored", "error", err)
 		}
 	})

@@ -16,9 +16,14 @@ func sumStoredDuration(e *fakeEpoch) (sum time.Duration) {
 }
 
 func TestInputThatEndedBeforeATakeoverIsStoredWhole(t *testing.T) {
+	pad := padVideo(15500*time.Millisecond, 2_000_000)
 	for name, run := range map[string]*testRun{
 		"unread": {supersededAt: runDuration - 250*time.Millisecond},
 		"paced":  {supersededAt: 5500 * time.Millisecond, modify: arriveAtOnce},
+		"outgrown": {supersededAt: 5500 * time.Millisecond, options: Options{Bitrates: []uint64{300_000}}, modify: func(sample *media.Sample) (time.Duration, error) {
+			_, err := pad(sample)
+			return 0, err
+		}},
 	} {
 		err := run.publish(t)
 		if stored := sumStoredDuration(run.epochs[0]); err != client.ErrSuperseded || len(run.epochs) != 1 || (stored-runDuration).Abs() > 50*time.Millisecond {
