@@ -89,8 +89,9 @@ type Sample struct {
 	Keyframe    bool
 	Data        []byte // length-prefixed NAL units or a raw AAC frame; never modified after it is returned
 
-	isRepeated bool // see Chunk.RepeatedSizes
-	movieIndex int  // how many moov boxes precede that of the sample
+	isRepeated   bool // see Chunk.RepeatedSizes
+	movieIndex   int  // how many moov boxes precede that of the sample
+	isAddedTrack bool // the previous moov box lacks the track
 }
 
 // Source is an encoder's output, roughly in decode order across tracks.

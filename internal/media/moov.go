@@ -20,6 +20,7 @@ type inputTrack struct {
 
 	number     int // Sample.Track; see assignTrackNumbers
 	movieIndex int
+	isAdded    bool // Sample.isAddedTrack
 
 	id        uint32
 	kind      Kind      // 0 for subtitles, timecodes and the like

@@ -63,19 +63,23 @@ func (t *timeline) followMovie(clock *trackClock, sample *Sample, input time.Dur
 func (t *timeline) findMovieStart(clock *trackClock, sample *Sample, input time.Duration) (start time.Duration, isRestart bool) {
 	earliest, latest := noTime, time.Duration(0)
 	for _, kind := range t.kinds {
-		if kind.started && kind.movieIndex == t.movieIndex {
-			earliest, latest = min(earliest, kind.latest), max(latest, kind.latest+max(kind.interval, kind.slideDuration))
-			start = max(start, kind.latest+kind.interval)
+		if kind.started {
+			start, latest = max(start, kind.latest+kind.interval), max(latest, kind.latest+max(kind.interval, kind.slideDuration))
 		}
-	}
-	if earliest == noTime {
-		return 0, false
+		if kind.started && kind.movieIndex == t.movieIndex {
+			earliest = min(earliest, kind.latest)
+		}
 	}
 	shift := t.shift
-	if clock.sampleCount > 0 && clock.movieIndex == t.movieIndex {
-		if sample.Config.Kind == Video && t.isLongFrame(clock, sample) {
-			return 0, false
-		}
+	switch {
+	case earliest == noTime:
+		return 0, false
+	case sample.isAddedTrack:
+	case clock.sampleCount == 0 || clock.movieIndex < t.restartedMovieIndex:
+		return 0, false // the track joins the others, as when a moov box precedes each track's fragment
+	case sample.Config.Kind == Video && t.isLongFrame(clock, sample):
+		return 0, false
+	default:
 		shift, earliest = clock.shift, clock.stamped
 		// The other tracks absorb a small overlap, so that this one has no gap.
 		if expected := clock.stamped + clock.interval; start-expected <= maxBackwardStep {

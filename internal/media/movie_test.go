@@ -50,21 +50,24 @@ func encodeMovies(movies [][]movieTrack, step time.Duration) (input []byte, fram
 	return input, frames
 }
 
-// checkMovies requires every frame of movies in the output, and the tracks of each movie in sync.
-func checkMovies(t *testing.T, movies [][]movieTrack, step time.Duration) {
-	input, missing := encodeMovies(movies, step)
+func packageStream(t *testing.T, input []byte) []packagedSegment {
 	var samples []media.Sample
 	for reader := media.NewReader(bytes.NewReader(input)); ; {
 		sample, err := reader.ReadSample()
 		if err == io.EOF {
-			break
+			return packageSamples(t, samples)
 		} else if err != nil {
 			t.Fatal(err)
 		}
 		samples = append(samples, sample)
 	}
+}
+
+// checkMovies requires every frame of movies in the output, and the tracks of each movie in sync.
+func checkMovies(t *testing.T, movies [][]movieTrack, step time.Duration) {
+	input, missing := encodeMovies(movies, step)
 	shifts := make([][]time.Duration, len(movies))
-	for _, packaged := range packageSamples(t, samples) {
+	for _, packaged := range packageStream(t, input) {
 		for _, rendition := range packaged.set {
 			stored, err := media.ReadAllSamples(rendition.Payload)
 			if err != nil {
@@ -121,6 +124,32 @@ func TestNewMovieIsInSyncAfterTracksOfUnequalLength(t *testing.T) {
 					checkMovies(t, [][]movieTrack{movie, movie, movie}, step)
 				})
 			}
+		}
+	}
+}
+
+func TestMovieBoxBeforeEachFragmentOfOneTrackIsNoJump(t *testing.T) {
+	const duration = 6 * time.Second
+	c := newCapture(t, 25, 48000, duration)
+	tracks, configs := [][]media.Sample{c.video, c.audio}, []*media.Config{c.video[0].Config, c.audio[0].Config}
+	for _, track := range tracks {
+		for index := range track {
+			track[index].Duration = track[min(index+1, len(track)-1)].DecodeTime - track[min(index, len(track)-2)].DecodeTime
+		}
+	}
+	var input []byte
+	for start := time.Duration(0); start < duration; start += time.Second {
+		for index, track := range tracks {
+			runs := make([][]media.Sample, len(tracks))
+			runs[index] = slices.DeleteFunc(slices.Clone(track), func(sample media.Sample) bool { return sample.DecodeTime.Truncate(time.Second) != start })
+			input = media.AppendFragment(media.AppendInit(input, configs), 1, runs)
+		}
+	}
+	for _, repeatCount := range []int{1, 2} { // the timestamps restart at the repeat
+		segments := packageStream(t, bytes.Repeat(input, repeatCount))
+		video, audio := c.checkSync(t, segments, 30*time.Millisecond)
+		if len(video) != repeatCount*len(c.video) || len(audio) != repeatCount*len(c.audio) || len(segments) != repeatCount*int(duration.Seconds()) {
+			t.Errorf("%d inputs of %v gave %d pictures, %d audio frames and %d segments", repeatCount, duration, len(video), len(audio), len(segments))
 		}
 	}
 }

@@ -89,7 +89,8 @@ func (r *Reader) ReadSample() (Sample, error) {
 func (r *Reader) loadSample(track *inputTrack, stored storedSample) (sample Sample, err error) {
 	sample = Sample{
 		Track: track.number, Config: stored.config, DecodeTime: stored.decodeTime, CompositionOffset: stored.compositionOffset,
-		Duration: max(stored.duration, 1), Keyframe: stored.isKeyframe, Data: stored.data, movieIndex: track.movieIndex,
+		Duration: max(stored.duration, 1), Keyframe: stored.isKeyframe, Data: stored.data,
+		movieIndex: track.movieIndex, isAddedTrack: track.isAdded,
 	}
 	if r.file == nil {
 		return sample, nil
@@ -251,7 +252,9 @@ func (r *Reader) setMovie(moov []byte) (err error) {
 	}
 	r.slots = assignTrackNumbers(r.slots, used)
 	for _, track := range used {
-		if track.movieIndex = r.movieCount; track.kind == Audio || !IsEmptyVideoRecord(track.configs[0].Record) {
+		isPredecessor := func(other *inputTrack) bool { return other.kind == track.kind && other.number == track.number }
+		track.movieIndex, track.isAdded = r.movieCount, r.movieCount > 0 && !slices.ContainsFunc(r.interleaver.tracks, isPredecessor)
+		if track.kind == Audio || !IsEmptyVideoRecord(track.configs[0].Record) {
 			r.announcements = append(r.announcements, Sample{Track: track.number, Config: track.configs[0]})
 		}
 	}
