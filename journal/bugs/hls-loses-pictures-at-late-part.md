@@ -13,4 +13,4 @@
 
 **Cost:** About 40 more URLs for each playlist.
 
-**Tests:** `web/test/hlssession.test.mjs` and `web/test/boxes.test.mjs` each have a test that failed without the fix. `player/hls-loses-pictures-at-late-part.mjs` shows the second cause, and with `TRIGGER=start` the first.
+**Tests:** `web/test/hlssession.test.mjs` and `web/test/boxes.test.mjs` each have a test that failed without the fix. `player/hls-loses-pictures-at-late-part.mjs` shows the first cause. The second was seen in one trace of a browser; delaying chosen parts did not repeat it.

@@ -7,7 +7,7 @@ await h.deployCluster({ relayIds: ["central-0", "central-1"] });
 const page = await h.openPlayer("viewer", { relays: [h.nodes["central-1"].url], stream: "shop", useHls: true, mode: "realtime" });
 h.startEncoder("shop", { keyframeSeconds: 20, options: ["-sc_threshold", 0] });
 const countFrames = () => page.evaluate("video.getVideoPlaybackQuality().totalVideoFrames");
-// A start that lacks CPU can show a few frames, and then none until the next keyframe.
+// The change follows steady playback. hls-loses-pictures-at-late-part.mjs covers a slow start.
 await h.waitUntil(async () => {
   const initialCount = await countFrames();
   return (await page.isPlaying()) && (await countFrames()) - initialCount >= 13;
