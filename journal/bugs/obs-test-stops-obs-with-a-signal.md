@@ -15,7 +15,8 @@
 
 **Fix:** a script inside OBS, `test/video/obs.lua`, starts the stream once the recording has frames, plays the source once,
 and stops both outputs as the buttons do. `decodeFrames` rounds. `checkMarks` compares with OBS's recording of the same frames,
-and its tolerance went from 200 to 150 ms. The largest difference in 16 runs was 67 ms.
+and its tolerance went from 200 to 150 ms. The largest difference in 16 runs was 67 ms. A second that the recording lacks too is not compared:
+OBS skipped one in a later run of the whole suite on overloaded cores.
 
 `make test-video` now repeats the messages of failed tests at its end (`.ci/repeat-failures`).
 

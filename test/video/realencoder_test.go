@@ -160,8 +160,17 @@ func checkMarks(t *testing.T, epoch storedEpoch, recordingPath string) {
 	const firstSecond, tolerance = 4, 150 * time.Millisecond
 	pictures, tones := decodeMarks(t, path)
 	recordedPictures, recordedTones := decodeMarks(t, recordingPath)
-	startOffset := findMarkTime(t, recordedPictures, firstSecond) - findMarkTime(t, pictures, firstSecond)
+	var seconds []int // OBS skips a whole second if it gets no CPU for that long
 	for second := firstSecond; second < markedSeconds; second++ {
+		if slices.Contains(recordedPictures, second) && slices.Contains(recordedTones, second) {
+			seconds = append(seconds, second)
+		}
+	}
+	if len(seconds) < (markedSeconds-firstSecond)/2 {
+		t.Fatalf("the recording has only the seconds %v of the source", seconds)
+	}
+	startOffset := findMarkTime(t, recordedPictures, seconds[0]) - findMarkTime(t, pictures, seconds[0])
+	for _, second := range seconds {
 		pictureError := findMarkTime(t, pictures, second) + startOffset - findMarkTime(t, recordedPictures, second)
 		toneError := findMarkTime(t, tones, second) + startOffset - findMarkTime(t, recordedTones, second)
 		if pictureError.Abs() > tolerance || toneError.Abs() > tolerance {
