@@ -11,7 +11,7 @@
 | `outages/backfill-under-faults.py`: "no backfill is running" | Only a gateway with at least four late broadcasters paces its resends. After the cut, most broadcasters resume elsewhere, and their backlog is stored within 3 s. As few as two of nine were paced. This needs no overload, but central relays that lack CPU also leave the broadcasters at their edge | `create_backlog` waits until a central relay has four. It cuts the site again, before the fault under test, if no backlog remains. Three other cases share it |
 | `history/estimate-overflows-after-cut.py`: the newcomer was admitted | The edge had room again 7 to 14 s after the cut, as when a viewer has left | The admitted newcomer stays, and another follows. The case cannot run if none was queued in the cut, where the bug first showed |
 | `history/ahead-cursor-breaks-parent-failover.py` and `failover-at-end-loses-last-segments.py` could not run | A join of the setup was refused, as by a relay that lacks CPU | `join_viewer` follows the retry hints of a queued join until shortly before the fault |
-| `player/hls-loses-pictures-after-parts.mjs` decoded no frame | With three copies on two cores, 5 of 14 runs had decoded only 3 to 9 frames in all, so the picture had stopped before the change of the round trip. Three frames counted as playback | It waits for 13 frames within a second, if need be until the next keyframe. Why a start that lacks CPU loses its picture until that keyframe was not examined |
+| `player/hls-loses-pictures-after-parts.mjs` decoded no frame | With three copies on two cores, 5 of 14 runs had decoded only 3 to 9 frames in all, so the picture had stopped before the change of the round trip. Three frames counted as playback | It waits for 13 frames within a second, if need be until the next keyframe. The lost picture was [a bug of the player](hls-loses-pictures-at-late-part.md) |
 
 `operator/returning-hall-merges-shows.py` is unchanged. Its 32 broadcasters are queued while the relays lack CPU. They had started after 1.3 to 3.7 s on two loaded cores,
 and after about 15 s on one, against a timeout of 40 s.
