@@ -21,7 +21,7 @@ test: ## Run the unit tests; needs only Go
 
 # A whole seed runs in one goroutine, and takes minutes under the detector.
 test-race: ## Run the unit tests under the race detector
-	go test -count 1 -race -p 8 -parallel 8 -timeout 15m -skip '^Test(SeedRepeatsExactly|SeedRunsEveryKindOfClient|KnownIssues)$$' $(UNIT_PACKAGES)
+	go test -count 1 -race -p 8 -parallel 8 -timeout 15m -skip '^Test(SeedRepeatsExactly|SeedRunsEveryKindOfClient|KnownIssues|CrowdsDoNotOverbookTheParents)$$' $(UNIT_PACKAGES)
 
 test-operations: ## Test commands, drains and tokens on real processes
 	go test -count 1 ./test/operations

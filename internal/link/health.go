@@ -31,6 +31,8 @@ const (
 	ConditionFull
 	// ConditionPaced: since the previous heartbeat, this link has mostly waited for the sender's own rate limit.
 	ConditionPaced
+	// ConditionExhausted: it has ConditionFull, and its subscriptions have taken that reserve too.
+	ConditionExhausted
 )
 
 // Heartbeat is what one end of a link reports about itself.

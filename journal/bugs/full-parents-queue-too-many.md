@@ -8,6 +8,6 @@
 
 **Fix:** A stream with 40 recent requests, or 10 moves, and a fifth of a relay's requests is exempt. A new route prefers a holder that is not full. The status is always asked for, and that subscription does not linger at a full parent, where it reserves the lowest rendition.
 
-**Cost:** A sale's subscriptions can take the parents' reserve until the directory adds holders. A stream whose first holder is full can be read twice from the halls.
+**Cost:** A sale's subscriptions can take the parents' reserve until the directory adds holders, but [no more](crowds-overbook-parents.md). A stream whose first holder is full can be read twice from the halls.
 
 **Tests:** `TestCrowdAddsItsStreamAtAFullParent`, `TestFullParentIsAskedForTheStatus`, `TestStreamIsAddedAtAHolderThatIsNotFull`, `TestStatusSubscriptionDoesNotLingerAtAFullParent`, and in `test/faults/history` `new-relay-unused-behind-full-parents.py`, `reserve-not-refilled-behind-full-parents.py`, `small-central-queues-newcomers.py` and `ended-show-stays-queued-behind-full-parent.py`.

@@ -27,9 +27,34 @@ long_tail: {viewers: [[0, 0], [4, 0], [10, 400]], zipf: 0.1, home_region_share: 
 faults: [{at_s: 20, target: {tier: central, select: most_subscribers}, %s}]
 `
 
+// crowdsScenario has three sales whose lowest rendition fits the parents at every edge, and whose other one does not.
+const crowdsScenario = `
+name: crowds
+duration_s: 40
+byte_divisor: 10
+renditions: [{name: low, kbps: 400, share: 0.96}, {name: mid, kbps: 1200, share: 0.04}]
+viewers: {accept_lower_share: 0}
+topology:
+  site_mbps: 4000
+  edges: {per_region: {r01: 3, r02: 3, r03: 3, r04: 3, r05: 3, r06: 3, r07: 3, r08: 3}, mbps: [100]}
+  central: {count: 3, mbps: 26}
+  origins: {shards: 1, ingress_mbps: 1500, egress_mbps: 4000}
+  directory: {replicas: 3}
+broadcasters: {count: [[0, 4], [3, 4]]}
+channels:
+  - {name: first, viewers: [[0, 0], [3, 0], [10, 100]]}
+  - {name: second, viewers: [[0, 0], [10, 0], [34, 1200]]}
+  - {name: third, viewers: [[0, 0], [12, 0], [34, 1200]]}
+  - {name: fourth, viewers: [[0, 0], [14, 0], [34, 1200]]}
+`
+
 func runFullTree(t *testing.T, centralMbps, hallMbps int, fault string) *Result {
+	return runTreeScenario(t, fmt.Appendf(nil, treeFormat, centralMbps, hallMbps, fault))
+}
+
+func runTreeScenario(t *testing.T, text []byte) *Result {
 	t.Parallel()
-	s, err := scenario.Parse("full-tree.yaml", fmt.Appendf(nil, treeFormat, centralMbps, hallMbps, fault))
+	s, err := scenario.Parse("full-tree.yaml", text)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -48,6 +73,12 @@ func runFullTree(t *testing.T, centralMbps, hallMbps int, fault string) *Result 
 func TestNewcomersLeaveTheParentsAReserve(t *testing.T) {
 	if report := runFullTree(t, 70, 400, "action: kill").Report; !report.Passed {
 		t.Errorf("violations = %v, expected none", report.Violations)
+	}
+}
+
+func TestCrowdsDoNotOverbookTheParents(t *testing.T) {
+	if report := runTreeScenario(t, []byte(crowdsScenario)).Report; !report.Passed || report.Metrics.PeakViewers < 3000 {
+		t.Errorf("violations = %v with %d viewers, expected none with 3000 or more", report.Violations, report.Metrics.PeakViewers)
 	}
 }
 

@@ -51,6 +51,16 @@ var knownIssues = map[string]knownIssue{
 		keys:  "faults: [{at_s: 20, action: pause, target: {tier: central, select: most_subscribers}, for_s: 3}]",
 		loads: SharedLoads{From: 10 * time.Second, SiteEgress: 0.9, SiteIngress: 0.9},
 	},
+	"site cut with an ingress that is 90% used": {
+		edgeMbps: 150, centralMbps: 1000, audience: "[[0, 0], [5, 20]]",
+		keys:  "faults: [{at_s: 15, action: partition, target: {tier: site}, for_s: 2, max_missed: 12, may_shed: true}]",
+		loads: SharedLoads{From: 10 * time.Second, SiteIngress: 0.9},
+	},
+	"viewers move behind a backhaul that is 80% used": {
+		edgeMbps: 150, centralMbps: 1000, firstSeed: 4, audience: "[[0, 0], [5, 20]]",
+		keys:  "faults: [{at_s: 20, action: partition, target: {tier: edge, select: most_viewers}, for_s: 3, from: [central, origin], direction: both}]",
+		loads: SharedLoads{From: 10 * time.Second, Region: 0.8},
+	},
 	"recovery in a shortage exceeds its budget": {
 		edgeMbps: 150, centralMbps: 1000, audience: "[[0, 0], [5, 300]]", invariant: invariantBudget,
 		keys:  "faults: [{at_s: 15, action: throttle, target: {tier: site}, factor: 0.595, for_s: 20, max_missed: 27, may_shed: true}]",
@@ -63,7 +73,7 @@ var knownIssues = map[string]knownIssue{
   - {at_s: 20.3, action: kill, target: {tier: origin, hall: b}, restart_after_s: 0.1}`,
 	},
 	"HLS players on a link at a tenth": {
-		edgeMbps: 80, centralMbps: 250, audience: "[[0, 0], [8, 1200]]",
+		edgeMbps: 80, centralMbps: 250, firstSeed: 10, audience: "[[0, 0], [8, 1200]]",
 		keys: `viewers: {players: {segments: 0.6, hls_steering: 0.4}}
 faults: [{at_s: 20, action: throttle, target: {tier: edge, select: most_viewers}, factor: 0.1, for_s: 15, max_missed: 3}]`,
 	},

@@ -50,6 +50,8 @@ type ViewerRequest struct {
 	AcceptLower bool
 	// Unavailable has the renditions that this relay does not receive, if its parent is too full to add any.
 	Unavailable segment.RenditionSet
+	// IsParentExhausted says that Unavailable holds for a stream with a crowd too.
+	IsParentExhausted bool
 	// Entry is changed by Admit, instead of a new one being opened. It is that of an HLS session's playlists, or nil.
 	Entry *ledger.Entry
 	// ReplacesSession says that the viewer's previous connection is still attached here, and is about to be closed.
@@ -113,7 +115,7 @@ func (c *Controller) exemptCrowd(request *ViewerRequest) {
 			c.popularity.record(streamHash)
 		}
 	}
-	if c.popularity.hasCrowd(streamHash) {
+	if c.popularity.hasCrowd(streamHash) && !request.IsParentExhausted {
 		request.Unavailable = 0
 	}
 }

@@ -25,7 +25,8 @@ func (c *Core) getIncreaseExcess(load live.Load) float64 {
 
 // observeUpstream tells the router what the other duties know.
 func (c *Core) observeUpstream(now time.Time) {
-	observed := upstream.Observations{IsIngestLate: c.Gateway.JudgeInput(now), IsFull: c.Admission.IsFullParent()}
+	observed := upstream.Observations{IsIngestLate: c.Gateway.JudgeInput(now)}
+	observed.IsFull, observed.IsExhausted = c.Admission.GetParentFullness()
 	heardCount, silentCount := c.Parent.CountSubscribers()
 	observed.SubscriberCount, observed.AreSubscribersSilent = heardCount, silentCount > max(heardCount, 1)
 	if observed.AreSubscribersSilent {

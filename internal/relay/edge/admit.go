@@ -126,6 +126,7 @@ func (c *Core) decide(join *Join, status *wire.Status) Outcome {
 	}
 	query.CanOverflow = c.canOverflow(request) && c.hasCDNCopy(request, status, now)
 	query.Unavailable = GetUnavailableRenditions(c.Upstream, c.Table, request.Stream)
+	query.IsParentExhausted = query.Unavailable != 0 && c.Upstream.IsParentExhausted(request.Stream)
 	decision := c.Admission.AdmitViewer(now, query)
 	if decision.Action == admission.Subscribe {
 		query.IsRepeated = true

@@ -24,6 +24,8 @@ type Upstream interface {
 	IsIsolatedAlone() bool
 	// IsParentFull reports whether the source of stream has no capacity for a further rendition.
 	IsParentFull(stream string) bool
+	// IsParentExhausted reports whether it has none in its failover reserve either.
+	IsParentExhausted(stream string) bool
 	// IsLost reports whether stream, although cached, has no source.
 	IsLost(stream string) bool
 	// AcceptsResume reports whether an admitted viewer may come here. With isMove it can also stay at its own relay.

@@ -57,16 +57,18 @@ type testCore struct {
 	registry                *prometheus.Registry
 	isIsolated, isLost      bool
 	isParentFull, mustQueue bool
+	isParentExhausted       bool
 	evidence                ledger.Evidence
 	sessionID               uint64
 }
 
-func (c *testCore) IsIsolated() bool            { return c.isIsolated }
-func (c *testCore) IsIsolatedAlone() bool       { return c.isIsolated }
-func (c *testCore) IsParentFull(string) bool    { return c.isParentFull }
-func (c *testCore) AcceptsResume(bool) bool     { return true }
-func (c *testCore) MustQueue(string, bool) bool { return c.mustQueue }
-func (c *testCore) IsLost(string) bool          { return c.isLost }
+func (c *testCore) IsIsolated() bool              { return c.isIsolated }
+func (c *testCore) IsIsolatedAlone() bool         { return c.isIsolated }
+func (c *testCore) IsParentFull(string) bool      { return c.isParentFull }
+func (c *testCore) IsParentExhausted(string) bool { return c.isParentExhausted }
+func (c *testCore) AcceptsResume(bool) bool       { return true }
+func (c *testCore) MustQueue(string, bool) bool   { return c.mustQueue }
+func (c *testCore) IsLost(string) bool            { return c.isLost }
 
 func newTestCore(t *testing.T) *testCore {
 	c := &testCore{now: time.Unix(1000, 0), registry: prometheus.NewRegistry()}

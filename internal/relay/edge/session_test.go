@@ -28,12 +28,13 @@ const linkRate = 1e6
 
 type connectedUpstream struct{}
 
-func (connectedUpstream) IsIsolated() bool            { return false }
-func (connectedUpstream) AcceptsResume(bool) bool     { return true }
-func (connectedUpstream) IsIsolatedAlone() bool       { return false }
-func (connectedUpstream) IsParentFull(string) bool    { return false }
-func (connectedUpstream) MustQueue(string, bool) bool { return false }
-func (connectedUpstream) IsLost(string) bool          { return false }
+func (connectedUpstream) IsIsolated() bool              { return false }
+func (connectedUpstream) AcceptsResume(bool) bool       { return true }
+func (connectedUpstream) IsIsolatedAlone() bool         { return false }
+func (connectedUpstream) IsParentFull(string) bool      { return false }
+func (connectedUpstream) IsParentExhausted(string) bool { return false }
+func (connectedUpstream) MustQueue(string, bool) bool   { return false }
+func (connectedUpstream) IsLost(string) bool            { return false }
 
 var requireNoError = testutil.RequireNoError
 

@@ -92,3 +92,19 @@ func TestFullParentIsAskedForTheStatus(t *testing.T) {
 		t.Errorf("outcome = %+v with a pending status, expected a subscription", outcome)
 	}
 }
+
+func TestCrowdAddsNothingAtAnExhaustedParent(t *testing.T) {
+	c := newTestCore(t)
+	c.isParentFull, c.isParentExhausted = true, true
+	isAdmitted := func() bool {
+		return c.Decide(&edge.Join{Request: &wire.WatchRequest{Stream: "sale", Rendition: "low", Pinned: true}}, liveStatus).Acceptance != nil
+	}
+	for refusalCount := range 100 {
+		if isAdmitted() {
+			t.Fatalf("a newcomer was admitted after %d refusals, expected no admission", refusalCount)
+		}
+	}
+	if c.isParentExhausted = false; !isAdmitted() {
+		t.Error("a newcomer was refused at a parent that is only full, expected an admission")
+	}
+}

@@ -85,6 +85,7 @@ func (u *testUpstream) IsIsolated() bool               { return u.isIsolated.Loa
 func (u *testUpstream) AcceptsResume(isMove bool) bool { return !isMove || !u.isUnsteady.Load() }
 func (u *testUpstream) IsIsolatedAlone() bool          { return false }
 func (u *testUpstream) IsParentFull(string) bool       { return u.isParentFull.Load() }
+func (u *testUpstream) IsParentExhausted(string) bool  { return false }
 func (u *testUpstream) MustQueue(string, bool) bool    { return u.isShort.Load() }
 func (u *testUpstream) IsLost(string) bool             { return u.isLost.Load() }
 

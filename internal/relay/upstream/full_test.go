@@ -97,3 +97,22 @@ func TestStatusSubscriptionDoesNotLingerAtAFullParent(t *testing.T) {
 	n.run(chunkDuration)
 	edge.expectSources()
 }
+
+func TestStreamIsAddedAtAFullHolderBeforeAnExhaustedOne(t *testing.T) {
+	n := newNetwork(t, 1)
+	edge := n.findNode("edge-0")
+	parents := edge.listRankedParents()
+	for _, parent := range parents {
+		parent.router.Observe(Observations{IsFull: true, IsExhausted: true})
+	}
+	if n.run(chunkDuration); !edge.router.IsParentExhausted(testStream) {
+		t.Error("IsParentExhausted = false while all holders are exhausted, expected true")
+	}
+	parents[1].reportFull(true)
+	if n.run(maxFullHoldTime); edge.router.IsParentExhausted(testStream) || !edge.router.IsParentFull(testStream) {
+		t.Error("IsParentExhausted = true or IsParentFull = false with a holder that is only full, expected neither")
+	}
+	edge.addViewer(false)
+	n.run(2 * failbackDelay)
+	edge.expectSources(parents[1].ID)
+}

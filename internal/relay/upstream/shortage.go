@@ -33,8 +33,8 @@ type Observations struct {
 	SubscriberCount      int
 	// IsIngestLate is link.ConditionIngestLate.
 	IsIngestLate bool
-	// IsFull is link.ConditionFull.
-	IsFull bool
+	// IsFull is link.ConditionFull, and IsExhausted is link.ConditionExhausted.
+	IsFull, IsExhausted bool
 }
 
 // Observe replaces the previous observations.

@@ -53,6 +53,9 @@ type Source struct {
 	// isFull: it has reported link.ConditionFull, and fullUntil has not passed.
 	isFull    bool
 	fullUntil time.Time
+	// isExhausted is the same for link.ConditionExhausted.
+	isExhausted    bool
+	exhaustedUntil time.Time
 
 	loggedAt            time.Time
 	unloggedChangeCount int

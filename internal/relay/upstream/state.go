@@ -19,6 +19,7 @@ type state struct {
 	unhealthyIDs      []string
 	conditions        link.Conditions
 	fullParents       fullParents
+	exhaustedParents  fullParents
 	isFaultShared     bool // see Router.isFaultShared
 
 	// isBehindShortage: most subscribers are short, so this relay's viewers would take what those lack.
@@ -46,7 +47,8 @@ func (r *Router) publishState(now time.Time) {
 		isCutOff:               r.cutOff.isActive,
 		isCutEnding:            r.cutOff.isEnding(),
 		isIsolated:             true,
-		fullParents:            r.listFullParents(),
+		fullParents:            r.listFullParents(func(source *Source) bool { return source.isFull }),
+		exhaustedParents:       r.listFullParents(func(source *Source) bool { return source.isExhausted }),
 		isFaultShared:          r.witnesses.isFaultShared,
 		isCongested:            r.recovery.isCongested,
 		isBehindShortage:       r.observed.Subscribers&link.ConditionShortage != 0,
@@ -84,6 +86,9 @@ func (r *Router) publishState(now time.Time) {
 	}
 	if r.observed.IsFull {
 		next.conditions |= link.ConditionFull
+	}
+	if r.observed.IsExhausted {
+		next.conditions |= link.ConditionExhausted
 	}
 	if previous := r.state.Swap(&next); (previous.conditions^next.conditions)&link.ConditionShortage != 0 {
 		r.logger.Warn("upstream shortage changed", "is_short", r.recovery.isShort(now))
