@@ -11,6 +11,8 @@ A parent's reservations reached 97 to 116% of its link in all of six runs. In tw
 The same six runs reached 79 to 92%, without a miss.
 
 **Cost:** Bit 5 of a heartbeat's conditions, which earlier releases neither set nor read. Those runs admitted between 1.4% fewer and 2.6% more viewers.
+The report includes half a second's growth, so a burst of subscriptions can queue a crowd for some seconds.
+`history/new-relay-unused-behind-full-parents.py` passed three of four runs. The fourth shared two cores with another cluster on an overloaded machine, and ended with the parents at about 44%; its cause is not known.
 
 **Still open:** Parents of which one subscription takes 8% or more, or of 10 Mbit/s or less for 24 edges, caused misses with and without the exemption. Those runs were not traced.
 The finder's case with real processes was not run again.
