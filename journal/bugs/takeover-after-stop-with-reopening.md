@@ -9,6 +9,9 @@
 
 **Fix:** They are added to the superseded epoch, as [a backlog without an epoch](encoder-moves-during-reopen.md) is, and with its limits. Any loss is logged.
 
+Another model testing that fix lost 60 pictures in 6 of 16 streams. Only a write noticed a takeover, and none happens while a reopening waits for a whole segment.
+That wait now checks the publisher's error too (`ingest/takeover-at-reopening-loses-backlog.py`).
+
 **Cost:** That epoch stores media above its declared bitrate, which no live viewer gets.
 
 **Tests:** `TestInputThatEndedBeforeATakeoverIsStoredWhole`, `ingest/takeover-after-stop-with-reopening.py`, also with `TRIGGER=resolution`.

@@ -195,6 +195,7 @@ func (b *broadcaster) sendBacklog(wait time.Duration) error {
 			}
 		}
 		if b.current.layout != chunk.Layout || b.current.outgrown {
+			b.detectTakeover()
 			// The next declaration is measured on a whole segment.
 			first := b.getFirstSegment()
 			reopen := b.startEpoch

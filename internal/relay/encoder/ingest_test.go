@@ -50,9 +50,19 @@ type settleFunc func(index int, report func(client.PublisherEvent))
 func (e *fakeEpoch) GetFirstNumber() uint64        { return e.firstNumber }
 func (e *fakeEpoch) GetFirstDiscontinuity() uint64 { return 2 * e.firstNumber }
 func (e *fakeEpoch) GetGrant() string              { return "grant" }
-func (e *fakeEpoch) Err() error                    { return e.err }
 func (e *fakeEpoch) Epoch() uint32                 { return 1 }
 func (e *fakeEpoch) Suspend(context.Context) error { return e.suspendErr }
+
+func (e *fakeEpoch) Err() error {
+	if e.isSuperseded() {
+		return client.ErrSuperseded
+	}
+	return e.err
+}
+
+func (e *fakeEpoch) isSuperseded() bool {
+	return !e.supersededAt.IsZero() && time.Now().After(e.supersededAt) && !e.isExtended
+}
 
 func (e *fakeEpoch) inheritCues(previous epochPublisher) { e.cueSource = previous }
 
@@ -89,7 +99,7 @@ func (e *fakeEpoch) RestartTimeline(captureTime time.Time) error {
 }
 
 func (e *fakeEpoch) Write(c client.Chunk) error {
-	if !e.supersededAt.IsZero() && time.Now().After(e.supersededAt) && !e.isExtended {
+	if e.isSuperseded() {
 		return client.ErrSuperseded
 	}
 	chunk := e.next

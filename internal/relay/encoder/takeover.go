@@ -36,6 +36,15 @@ func (b *broadcaster) callPublisher(call publisherCall) error {
 	return nil
 }
 
+// detectTakeover sets b.takeover if the current epoch was superseded while no chunk was written to it.
+func (b *broadcaster) detectTakeover() {
+	if b.takeover == nil && b.readsAfterTakeover && b.current.publisher != nil {
+		if err := b.current.publisher.Err(); errors.Is(err, client.ErrSuperseded) {
+			b.takeover = &takeover{err: err, noticedAt: time.Now()}
+		}
+	}
+}
+
 func (b *broadcaster) writeToPublisher(chunk client.Chunk) error {
 	return b.callPublisher(func(publisher epochPublisher) error { return publisher.Write(chunk) })
 }

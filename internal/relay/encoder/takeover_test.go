@@ -18,8 +18,9 @@ func sumStoredDuration(e *fakeEpoch) (sum time.Duration) {
 func TestInputThatEndedBeforeATakeoverIsStoredWhole(t *testing.T) {
 	pad := padVideo(15500*time.Millisecond, 2_000_000)
 	for name, run := range map[string]*testRun{
-		"unread": {supersededAt: runDuration - 250*time.Millisecond},
-		"paced":  {supersededAt: 5500 * time.Millisecond, modify: arriveAtOnce},
+		"unread":                       {supersededAt: runDuration - 250*time.Millisecond},
+		"outgrown before the takeover": {supersededAt: runDuration - 250*time.Millisecond, options: Options{Bitrates: []uint64{300_000}}, modify: padVideo(runDuration-time.Second, 10_000_000)},
+		"paced":                        {supersededAt: 5500 * time.Millisecond, modify: arriveAtOnce},
 		"outgrown": {supersededAt: 5500 * time.Millisecond, options: Options{Bitrates: []uint64{300_000}}, modify: func(sample *media.Sample) (time.Duration, error) {
 			_, err := pad(sample)
 			return 0, err
