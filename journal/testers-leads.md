@@ -17,6 +17,7 @@ Models testing the fixes left these. None has a script. "Read" means that it com
 - With 16 edges, 5 streams and 800 newcomers, the parents' reservations reached 148% of their limit, and 74 of 80 admitted viewers missed segments. The load average was 315, and three other sizes passed.
 - `history/audit`'s `mixed` and `overlap` failed at load averages of 170 to 315.
 - Under CPU overload, HLS sessions that were displaced during an interruption got 503 for listed filler, once the seller's next epoch was only stored.
+- `storage/slow-replica-misses-revocation.py TRIGGER=follower` once ran for over 15 minutes without output, on overloaded cores.
 
 ## Read
 
