@@ -11,6 +11,7 @@
 
 **Fix:** The session keeps a part's URL while its segment is listed, and the filter remembers both segments. Loading the first segment whole, instead of keeping the URLs, was tried: 6 of 12 runs failed, under a higher load.
 
-**Cost:** About 40 more URLs for each playlist.
+**Cost:** About 40 more URLs for each playlist. After a slow start the player takes whole segments more often, probably since it no longer skips to the live edge.
+With six clusters on three busy cores, `TestLoadGeneratorConnectsLikeChromium/hls_low_latency` failed 4 of 5 runs, 3 of them by its request rates, and 1 of 6 before, none by them. Not counting the first loads against parts did not help.
 
 **Tests:** `web/test/hlssession.test.mjs` and `web/test/boxes.test.mjs` each have a test that failed without the fix. `player/hls-loses-pictures-at-late-part.mjs` shows the first cause. The second was seen in one trace of a browser; delaying chosen parts did not repeat it.
