@@ -1,0 +1,12 @@
+# A large slide ends a broadcast at its token's bitrate while the directory is down
+
+**Found by:** a model testing [the fix of still pictures without the directory](slide-change-without-directory.md).
+
+**How it showed:** With the directory paused, an RTMP slideshow at 73% of its token's bitrate, whose keyframe takes 2.1 s of that bitrate, was ended with an error that names
+1,198 kbit/s against a limit of 531. At 2.05 s, or without still pictures, it passes. Before that fix the same input stalled for 15 s instead.
+
+**Cause:** Not confirmed. `chargeChunk` in `internal/relay/encoder/burst.go` clears `RepeatedSizes` when the repeated keyframe alone exceeds a new burst, so the repeated bytes count as the encoder's.
+
+**Fix:** None. There was no time for an attempt.
+
+**Tests:** `ingest/slide-change-without-directory.py KEYFRAME_SECONDS=2.1` is an expected failure.
