@@ -13,11 +13,11 @@ Models testing the fixes left these. None has a script. "Read" means that it com
 - An HLS surge caused `upstream_short` and one to three misses with the halls' egress half used. `history/audit`'s `churn` had two misses after a loss of three edges.
 - A show that closely followed another during a restore merged with it.
 - In a full cluster, a show that outgrows its declared bitrate goes off air and queues.
-- Seeds 612, 820 and 826 failed on f8bfb62, seed 130 on 336f294, and seed 34 on 964a2812. Any change of timing moves such failures to other seeds.
-- With 16 edges, 5 streams and 800 newcomers, the parents' reservations reached 148% of their limit, and 74 of 80 admitted viewers missed segments. The load average was 315, and three other sizes passed.
+- Seeds 260, 420 and 612 failed on d20cf33b, by known issues. Seeds 612, 820 and 826 failed on f8bfb62, seed 130 on 336f294, and seed 34 on 964a2812. Any change of timing moves such failures to other seeds.
 - `history/audit`'s `mixed` and `overlap` failed at load averages of 170 to 315.
 - Under CPU overload, HLS sessions that were displaced during an interruption got 503 for listed filler, once the seller's next epoch was only stored.
 - `storage/slow-replica-misses-revocation.py TRIGGER=follower` once ran for over 15 minutes without output, on overloaded cores.
+- A POST whose `moov` boxes alternate between video alone and audio alone stored 9 s as 18 s, out of sync, once with a 204. d20cf33b answered 400.
 
 ## Read
 
@@ -30,7 +30,14 @@ Models testing the fixes left these. None has a script. "Read" means that it com
 - Halls that are restored from one backup share a store identity, which may defeat the check for the files of two disks.
 - A POST with `lower=1` may get 204 with only its lowest rendition stored.
 - A spooled backlog whose relay stays down for over 10 minutes needs a token that may have expired.
+- A backlog that is split between pictures has about 20 segments per second, which could exceed replay's search of 30 segments for a keyframe, or the backlog's 2 minutes.
+- A timestamp reset in MP4 without a new `moov` box can probably still leave the tracks out of sync.
+- Through hls.js, any failed load of a part may lose the picture until the next keyframe.
+- `vokalo replay` through a symbolic link may lose the target's mode, or fail in a read-only directory.
+- A CDN drain among mixed releases may never hand off after one probe with a status of 5xx.
+- A stalled read of an origin's index could block an expired token's reopening.
+- `hasOnlyNewGrants` expects the epoch after a missing shard's bound, which growth or a high `EpochFloor` could skip.
 
 ## Not tested from outside
 
-VLC and Shaka through drains, the renewal of an RTMPS certificate, the dashboard's actions, the scrubber, slow clocks, and log files of the full 256 MiB.
+Shaka through drains, the dashboard's actions, a crowd at an exhausted parent, and log files of the full 256 MiB.

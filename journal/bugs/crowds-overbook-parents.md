@@ -11,6 +11,7 @@ A parent's reservations reached 97 to 116% of its link in all of six runs. In tw
 The same six runs reached 79 to 92%, without a miss.
 
 **Cost:** Bit 5 of a heartbeat's conditions, which earlier releases neither set nor read. Those runs admitted between 1.4% fewer and 2.6% more viewers.
+With one central relay, or ten or more, a parent is full and exhausted at the same 76%, so a crowd is never exempt there and is queued at a relay that lacks its stream.
 The report includes half a second's growth, so a burst of subscriptions can queue a crowd for some seconds.
 `history/new-relay-unused-behind-full-parents.py` passed three of four runs. The fourth shared two cores with another cluster on an overloaded machine, and ended with the parents at about 44%; its cause is not known.
 

@@ -18,6 +18,9 @@ and after about 15 s on one, against a timeout of 40 s.
 
 A first attempt in the still picture cases waited for `broadcast opened`. The relay logs that only with the next chunk after a slow admission, so the encoder waited until its timeout.
 
+**Review:** a model that had not written the change read it. The triggers and the judged promises are unchanged. `drain-loses-rtmp-backlog.py` expects fewer than 1,200 frames only if the relay
+logs input that preceded the admission, which is documented, and the repeated cut of the backfill cases precedes their fault.
+
 **Cost:** 11 s in a run that needs a second cut.
 
 **Tests:** The cases themselves, also with the pauses above and with a first cut too short for a backlog.
