@@ -57,12 +57,18 @@ The same kind of machine, three runs of each commit, alternating: `vokalo simula
 | | Host CPU, s | 2,409; 2,362; 2,386 | 2,356; 2,227; 2,523 | |
 | `browser-crowd`, 8454 | Verdict | void; void; pass | void; void; pass | a9c03b82 |
 | | Goodput of the passing run | 0.886 | 0.881, against a limit of 0.88 | |
+| `browser-crowd`, 8454 | Verdict | void; pass; void | void; void; pass | 9a32bc14 |
+| | Goodput | 0.805; 0.884; 0.884 | 0.894; 0.876; 0.892 | |
+| `split-ownership`, 2703 | Verdict | pass; pass; pass | pass; pass; pass | d651aa79 |
+| | Reach | 0.995; 0.996; 0.995 | 0.995; 0.996; 0.995 | |
 | `https-sale`, 2710 | Verdict | void by a stall of 375 ms; pass; pass | pass; pass; pass | d20cf33b |
 | | Goodput | 0.974; 0.967; 0.974 | 0.964; 0.974; 0.959 | |
 | | Host CPU, s | 1,849; 1,781; 1,817 | 1,872; 1,809; 1,773 | |
 | `starved`, 7341 | Verdict | pass; pass; pass | pass; pass; pass | fcc2e524 |
 | | Join answer p99, s | 2.28; 2.50; 1.70 | 1.05; 0.85; 0.80 | |
 | | Unanswered joins | 3,670; 4,385; 3,807 | 1,268; 1,080; 1,044 | |
+
+A run is void if the load generator stalls for over 250 ms. In the void runs beside 9a32bc14 the guest waited 101 to 635 s for its host's CPUs, and three of them had missed segments.
 
 547cd82 passed `starved` here, although it had failed that seed on 28 cores. The later count of unanswered joins omits SYNs that the kernel ignored.
 
