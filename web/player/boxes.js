@@ -155,8 +155,10 @@ export function findStartTime(init, fragments) {
  * It keeps their order and presentation times, and changes nothing if their trun box ends before then.
  * @param {number[]} timescales of the video and the audio track
  * @param {Uint8Array} fragments
+ * @param {boolean} isAtTimeZero their audio would start at the element's time 0, before which a browser drops frames.
+ *   Nothing then changes if the keyframe is presented before that audio.
  */
-export function delayLeadingVideo([videoTimescale, audioTimescale], fragments) {
+export function delayLeadingVideo([videoTimescale, audioTimescale], fragments, isAtTimeZero = false) {
   const [videoTime, audioTime, run] = [
     findTrackBox(fragments, VIDEO_TRACK_ID, "tfdt"),
     findTrackBox(fragments, AUDIO_TRACK_ID, "tfdt"),
@@ -169,6 +171,9 @@ export function delayLeadingVideo([videoTimescale, audioTimescale], fragments) {
   let delay = Number(start - videoTime.getBigUint64(4));
   const offsets = Array.from({ length: run.getUint32(4) }, (_, index) => FIRST_SAMPLE_OFFSET + index * VIDEO_SAMPLE_SIZE);
   if (delay <= 0 || delay >= offsets.reduce((total, offset) => total + run.getUint32(offset) - 1, 0)) {
+    return;
+  }
+  if (isAtTimeZero && run.getInt32(FIRST_SAMPLE_OFFSET + COMPOSITION_FIELD_OFFSET) < delay) {
     return;
   }
   videoTime.setBigUint64(4, start);

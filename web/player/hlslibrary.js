@@ -203,7 +203,7 @@ export class LibraryPlayback {
     } else if (frag) {
       const fragments = viewBytes(await loading);
       if (!this.#origins.has(frag.cc)) {
-        delayLeadingVideo(await this.#timescales, fragments);
+        delayLeadingVideo(await this.#timescales, fragments, (part ?? frag).start === 0);
       }
       this.#overlap.recordLoad(frag.sn, Boolean(part));
       this.#updateBackBuffer(part ?? frag, startsWithKeyframe(fragments));

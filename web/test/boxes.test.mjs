@@ -47,6 +47,20 @@ test("video is decoded after the first audio frame, and is presented at the same
   }
 });
 
+test("at the element's time 0, video is delayed only if its keyframe is presented after the audio starts", () => {
+  const audio = encodeRun(2, 48_960, 0, [[1024, 5]]);
+  for (const [compositionOffset, isDelayed] of [[0, false], [3000, true]]) {
+    const encodeSegment = () => encodeMovieFragment(encodeRun(1, 90_000, 0, [[3000, 9, 0, compositionOffset]]), audio);
+    const [fragments, expected] = [encodeSegment(), encodeSegment()];
+    if (isDelayed) {
+      delayLeadingVideo([90_000, 48_000], expected);
+      assert.notDeepEqual(expected, fragments);
+    }
+    delayLeadingVideo([90_000, 48_000], fragments, true);
+    assert.deepEqual(fragments, expected, `composition offset ${compositionOffset}`);
+  }
+});
+
 test("a segment is appended without the frames of its parts, unless an initialization segment precedes it", () => {
   const [filter, appended] = [new OverlapFilter(), []];
   const buffer = { appendBuffer: (data) => appended.push(data) };
