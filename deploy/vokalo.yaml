@@ -40,6 +40,8 @@ relay:
   #launch_token: ""
   # Viewers are redirected within their region first.
   region: west
+  # a or b: the hall in which a central relay stands. Default: unknown.
+  #hall: ""
   # Where viewers and broadcasters reach this relay. Redirects and handoffs name it.
   public_url: https://edge-1.example.com
   # Default: the port of public_url, on all addresses.
@@ -83,6 +85,8 @@ origin:
 directory:
   # Origins per hall when the cluster is created. `vokalo shard grow` adds more.
   shard_count: 1
+  # a or b: the hall in which this replica stands. Default: unknown.
+  #hall: a
   # The admin API and the dashboard. Without tls, the admin token crosses the network in clear. Default: off.
   admin_listen: 127.0.0.1:7401
   # Where a dashboard finds this replica when its own fails. Default: from admin_listen and advertise.

@@ -82,6 +82,8 @@ func TestErrorsNameFileKeyAndCause(t *testing.T) {
 		{topology.RoleRelay, "  - 10.0.0.3:7400", "", "replicas: expected 1, 3, 5 or 7 addresses, got 2"},
 		{topology.RoleOrigin, "retention: 30d", "retention: 30", "origin.retention: expected a duration"},
 		{topology.RoleOrigin, "shard: 0", "shard: 0.5", "origin.shard: expected an integer"},
+		{topology.RoleRelay, `hall: ""`, "hall: a", `relay.hall: needs tier central, got tier "edge"`},
+		{topology.RoleRelay, `hall: ""`, "hall: c", `relay.hall: expected one of ["a" "b"], got "c"`},
 		{topology.RoleOrigin, "hall: a", "hall: c", `origin.hall: expected one of ["a" "b"], got "c"`},
 		{topology.RoleDirectory, "advertise: 10.0.0.1", "advertise: 10.0.0.9", "advertise: expected one of replicas"},
 		{topology.RoleDirectory, "0123456789abcdef-secret", "short", "directory.webhooks[0].secret: expected at least 16 bytes, got 5"},

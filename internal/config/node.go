@@ -46,6 +46,7 @@ type TLS struct {
 type Relay struct {
 	Tier                 topology.Tier `yaml:"tier,omitempty" help:"central, cloud or edge"`
 	Region               string        `yaml:"region,omitempty" help:"viewers are redirected within their region first"`
+	Hall                 string        `yaml:"hall,omitempty" help:"a or b: the hall in which a central relay stands (default: unknown)"`
 	LaunchToken          string        `yaml:"launch_token,omitempty"` // with which a cloud relay gets its certificate
 	PublicListen         string        `yaml:"public_listen,omitempty" help:"listener for clients (default: the port of the public URL, on all addresses)"`
 	PublicURL            string        `yaml:"public_url,omitempty" help:"base URL at which clients reach this relay"`
@@ -72,6 +73,7 @@ type Origin struct {
 // Directory holds a replica's settings. Its Advertise must be one of Replicas.
 type Directory struct {
 	ShardCount  int           `yaml:"shard_count,omitempty" help:"origins per hall when the cluster is created (default 1)"`
+	Hall        string        `yaml:"hall,omitempty" help:"a or b: the hall in which the replica stands (default: unknown)"`
 	AdminListen string        `yaml:"admin_listen,omitempty" help:"listener for the admin API and the dashboard (default: off)"`
 	AdminURL    string        `yaml:"admin_url,omitempty" help:"base URL of that listener, to which a dashboard moves when its own replica fails (default: from admin_listen and advertise)"`
 	TLS         TLS           `yaml:"tls,omitempty"`
@@ -121,6 +123,7 @@ func (n *Node) Describe(role topology.Role) topology.Node {
 		node.Hall, node.Shard = n.Origin.Hall, n.Origin.Shard
 	} else {
 		node.Tier, node.Region, node.PublicURL = n.Relay.Tier, n.Relay.Region, n.Relay.PublicURL
+		node.Hall = n.Relay.Hall
 		node.ResumeURL, _ = n.Relay.GetResumeEndpoint()
 		node.RequiresPlaybackToken = n.Relay.RequirePlaybackToken
 	}

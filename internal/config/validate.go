@@ -83,6 +83,12 @@ func (v *validator) checkLink(n *Node) {
 	v.require(n.IngressMbps >= 0 && n.IngressMbps <= maxLinkMbps, "ingress_mbps", "expected 0 to %d, got %v", maxLinkMbps, n.IngressMbps)
 }
 
+func (v *validator) checkOptionalHall(key, hall string) {
+	if hall != "" {
+		v.checkChoice(key, hall, topology.Halls[:]...)
+	}
+}
+
 // parseHTTPURL returns nil unless text is an absolute http or https URL.
 func parseHTTPURL(text string) *url.URL {
 	if parsed, err := url.Parse(text); err == nil && defaultPorts[parsed.Scheme] != "" && parsed.Hostname() != "" {
@@ -113,6 +119,9 @@ func (n *Node) validate(role topology.Role) []problem {
 	case topology.RoleRelay:
 		v.checkLink(n)
 		v.checkRelay(n.Relay)
+		v.checkOptionalHall("relay.hall", n.Relay.Hall)
+		isCentral := n.Relay.Tier == topology.TierCentral
+		v.require(isCentral || n.Relay.Hall == "", "relay.hall", "needs tier central, got tier %q", n.Relay.Tier)
 	case topology.RoleOrigin:
 		v.checkLink(n)
 		v.checkChoice("origin.hall", n.Origin.Hall, topology.Halls[:]...)
@@ -121,6 +130,7 @@ func (n *Node) validate(role topology.Role) []problem {
 	case topology.RoleDirectory:
 		v.require(n.Advertise == "" || slices.Contains(n.Replicas, n.Advertise), "advertise", "expected one of replicas %q, got %q", n.Replicas, n.Advertise)
 		v.checkDirectory(n.Directory)
+		v.checkOptionalHall("directory.hall", n.Directory.Hall)
 	}
 	return v.problems
 }

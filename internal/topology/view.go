@@ -76,6 +76,20 @@ func (n *Node) GetResumeURL() string {
 	return n.ResumeURL
 }
 
+// GetFailureDomain names the nodes that can fail together with n: those of its hall, region or cloud zone.
+// A node with none of these is a domain of its own.
+func (n *Node) GetFailureDomain() string {
+	switch {
+	case n.Hall != "":
+		return "hall " + n.Hall
+	case n.Region != "" && n.Tier == TierCloud:
+		return "zone " + n.Region
+	case n.Region != "" && n.Tier == TierEdge:
+		return "region " + n.Region
+	}
+	return "node " + n.ID
+}
+
 // IsUsable reports whether clients may be sent to n.
 func (n *Node) IsUsable() bool { return n.Alive && n.State == StateActive && !n.HasInvalidCertificate }
 

@@ -87,10 +87,12 @@ function createNodeRow(node) {
   const problem = problemsByNode.get(node.id);
   const isSilent = !node.live && (node.state === "active" || node.state === "draining");
   const state = createElement("span", isSilent ? "bad" : problem?.severity ?? "", isSilent ? "silent" : problem?.kind.replaceAll("_", " ") ?? node.state);
-  const action = node.hall ? "" : { active: createButton("Drain", () => confirmDrain(node)), draining: createButton("Undrain", () => confirmUndrain(node)) }[node.state] ?? "";
+  const isOrigin = node.tier === "origin";
+  const action = isOrigin ? "" : { active: createButton("Drain", () => confirmDrain(node)), draining: createButton("Undrain", () => confirmUndrain(node)) }[node.state] ?? "";
   const formatField = (/** @type {"viewer_count" | "broadcaster_count"} */ field) => (node.live ? formatCount(node.last_report?.[field] ?? 0) : "–");
-  const location = node.hall ? `hall ${node.hall}, shard ${node.shard}` : `${node.tier} ${node.region ?? ""}`;
-  const viewers = node.hall ? "–" : formatField("viewer_count");
+  const area = node.hall ? `hall ${node.hall}` : node.region ?? "";
+  const location = isOrigin ? `${area}, shard ${node.shard}` : `${node.tier} ${area}`;
+  const viewers = isOrigin ? "–" : formatField("viewer_count");
   const encoderCount = node.live ? node.last_report?.encoder_count : 0;
   // An encoder stays on its relay when another one is its gateway, so it is shown where a phone shows it too.
   const encoders = encoderCount ? [createElement("span", "warning", `, ${formatQuantity(encoderCount, "encoder")}`)] : [];
@@ -126,7 +128,7 @@ function createHallState(origins, shardCount) {
 /** @param {ClusterNode[]} nodes @param {number} shardCount */
 function renderHalls(nodes, shardCount) {
   const rows = ["a", "b"].map((hall) => {
-    const origins = nodes.filter((node) => node.hall === hall && node.live);
+    const origins = nodes.filter((node) => node.tier === "origin" && node.hall === hall && node.live);
     const diskFree = Math.min(...origins.map((origin) => origin.last_report?.disk_free_bytes ?? 0));
     const figures = origins.length > 0 ? [formatReserved(origins), formatCount(sumReports(origins, "ack_backlog")), formatSI(diskFree, "B")] : ["–", "–", "–"];
     return [hall, createHallState(origins, shardCount), ...figures];

@@ -123,6 +123,9 @@ type Node struct {
 	LastReport *Report `json:"last_report,omitempty"`
 }
 
+// IsOrigin reports whether the node is an origin. A central relay can have a hall too.
+func (n *Node) IsOrigin() bool { return n.Tier == string(topology.RoleOrigin) }
+
 // IsInService reports whether the node may have clients, and so must send heartbeats.
 func (n *Node) IsInService() bool { return n.State == StateActive || n.State == StateDraining }
 

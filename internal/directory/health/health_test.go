@@ -22,7 +22,9 @@ func newCluster() Cluster {
 	for _, id := range []string{"d1", "d2", "d3"} {
 		cluster.Status.Replicas = append(cluster.Status.Replicas, admin.Replica{ID: id, Phase: admin.PhaseCaughtUp, ClockOffsetSeconds: new(0.0)})
 	}
-	for _, node := range []admin.Node{{ID: "a0", Hall: "a"}, {ID: "b0", Hall: "b"}, {ID: "edge"}, {ID: "central"}} {
+	for _, node := range []admin.Node{
+		{ID: "a0", Tier: "origin", Hall: "a"}, {ID: "b0", Tier: "origin", Hall: "b"}, {ID: "edge"}, {ID: "central", Hall: "a"},
+	} {
 		node.State, node.Live, node.LastReport = admin.StateActive, true, &admin.Report{ClockOffsetSeconds: new(-0.3)}
 		cluster.Nodes = append(cluster.Nodes, node)
 	}

@@ -115,7 +115,11 @@ func (l *problemList) checkShards(cluster Cluster) {
 	shards := make([][2]*admin.Node, cluster.Status.ShardCount)
 	for index := range cluster.Nodes {
 		node := &cluster.Nodes[index]
-		if hall := slices.Index(topology.Halls[:], node.Hall); hall >= 0 && node.Shard < len(shards) && (shards[node.Shard][hall] == nil || node.Live) {
+		hall := slices.Index(topology.Halls[:], node.Hall)
+		if !node.IsOrigin() || hall < 0 || node.Shard >= len(shards) {
+			continue
+		}
+		if shards[node.Shard][hall] == nil || node.Live {
 			shards[node.Shard][hall] = node
 		}
 	}
@@ -170,7 +174,7 @@ func (l *problemList) checkRelays(cluster Cluster, hasOriginProblem bool) {
 		node := &cluster.Nodes[index]
 		report := node.LastReport
 		switch {
-		case node.Hall != "" || !node.IsInService():
+		case node.IsOrigin() || !node.IsInService():
 		case cluster.isDown(node) && report == nil:
 			l.add(KindRelayDown, node.ID, "%s sends no heartbeat", node.ID)
 		case cluster.isDown(node):
@@ -198,7 +202,7 @@ func (l *problemList) checkRelays(cluster Cluster, hasOriginProblem bool) {
 func (l *problemList) checkDrains(cluster Cluster) {
 	relayCount, activeCount := 0, 0
 	for _, node := range cluster.Nodes {
-		if node.Hall != "" {
+		if node.IsOrigin() {
 			continue
 		}
 		relayCount++

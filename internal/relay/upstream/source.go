@@ -298,4 +298,9 @@ func (c *Connection) queuePathEvent(p *path, handle func(now time.Time)) {
 }
 
 // getHallIndex returns 0 for a parent.
-func (s *Source) getHallIndex() int { return max(slices.Index(topology.Halls[:], s.Node.Hall), 0) }
+func (s *Source) getHallIndex() int {
+	if s.Node.Role != topology.RoleOrigin {
+		return 0
+	}
+	return max(slices.Index(topology.Halls[:], s.Node.Hall), 0)
+}

@@ -93,6 +93,9 @@ func PrintNodes(output io.Writer, nodes []admin.Node) {
 	for _, node := range nodes {
 		report, location, states, diskFree := cmp.Or(node.LastReport, &admin.Report{}), node.Region, []string{node.State}, ""
 		if node.Hall != "" {
+			location = "hall " + node.Hall
+		}
+		if node.IsOrigin() {
 			location, diskFree = fmt.Sprintf("hall %s, shard %d", node.Hall, node.Shard), formatSI(float64(report.DiskFreeBytes), "B")
 		}
 		if !node.Live && node.IsInService() {

@@ -184,7 +184,7 @@ func (s *Shard) findSession(id uint64) *Session {
 func (s *Shard) AddLink(hall int, peerID string, conn Link) error {
 	// Two links to one origin would acknowledge a single copy.
 	peer := s.gateway.environment.Directory.GetView().Nodes[peerID]
-	if peer == nil || peer.Hall != topology.Halls[hall] || peer.Shard != s.Index {
+	if peer == nil || peer.Role != topology.RoleOrigin || peer.Hall != topology.Halls[hall] || peer.Shard != s.Index {
 		return fmt.Errorf("origin %q is not hall %s of shard %d", peerID, topology.Halls[hall], s.Index)
 	}
 	s.setLink(hall, conn, peer.IngressRate)
