@@ -1,7 +1,6 @@
 package upstream
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -30,76 +29,99 @@ type selection struct {
 	isPartial bool
 }
 
+// streamLocation is where a stream is stored and who may serve it, by the present view.
+type streamLocation struct {
+	assignments  topology.Assignments
+	neededShards uint64          // a source must reach one of them
+	slots        []topology.Slot // in order of preference
+}
+
+func (r *Router) locateStream(current *route) streamLocation {
+	// The stream's next epoch can appear on any later shard of its group, so those are watched too.
+	status := current.stream.GetStatus()
+	assignments := r.view.GetShardTable().ListAssignments(current.stream.Name).DropBefore(status.Broadcast.Epoch)
+	location := streamLocation{
+		assignments: assignments, neededShards: assignments.GetShardMask(), slots: r.rankSlots(current),
+	}
+	if status.State == wire.StateLive {
+		location.neededShards = assignments[:1].GetShardMask()
+	}
+	return location
+}
+
 // selectTargets returns the sources for current. lease is that of a relay that subscribes here, if there is one.
 func (r *Router) selectTargets(current *route, lease live.Lease, now time.Time) (selected selection) {
 	if r.view == nil {
 		return selected
 	}
-	// The stream's next epoch can appear on any later shard of its group, so those are watched too.
-	status := current.stream.GetStatus()
-	assignments := r.view.GetShardTable().ListAssignments(current.stream.Name).DropBefore(status.Broadcast.Epoch)
-	neededShards := assignments.GetShardMask() // a source must reach one of them
-	if status.State == wire.StateLive {
-		neededShards = assignments[:1].GetShardMask()
-	}
-	slots := r.rankSlots(current)
-	// A subscriber can name a lease that a hall has since reported as superseded. Repeating it would only be rejected again.
-	if lease.Token < r.newerGrants[lease.Slot].Token {
-		lease = live.Lease{}
-	}
-	for _, slot := range slots {
-		if slot.Holder == r.self.ID && lease.Slot == "" {
-			lease = live.Lease{Slot: slot.ID, Token: slot.Token}
-		}
-	}
-	if lease.Slot != "" {
-		// A parent takes the first copy from both halls, so a failed hall costs no time.
-		for _, assignment := range assignments {
-			for _, origin := range r.acquireOrigins(assignment.Shard, now) {
-				if origin.connection != nil && !current.isAvoided(origin, now) {
-					selected.targets = append(selected.targets, target{origin, lease.Slot, lease.Token})
-					selected.isReachable = selected.isReachable || origin.isReachable() && neededShards&(1<<assignment.Shard) != 0
-				}
-			}
-		}
-		selected.isPartial = !selected.coversShards(assignments)
-		if selected.isReachable {
-			selected.isPreferred = len(selected.targets) == len(topology.Halls)*len(assignments)
+	location := r.locateStream(current)
+	lease = r.resolveLease(lease, location.slots)
+	hasLease := lease.Slot != ""
+	if hasLease {
+		if selected = r.selectHalls(current, &location, lease, now); selected.isReachable {
 			return selected
 		}
 	}
 
-	var candidates []target
+	candidates, areHallsDown := r.listSourceCandidates(current, &location, now)
+	// If both halls seem to be down, a handoff would not help.
+	selected.isReachable = areHallsDown || len(candidates) > 0
+	switch {
+	case len(candidates) > 0:
+		selected.isPreferred = candidates[0].slot == location.slots[0].ID && !hasLease
+		selected.isPartial = false
+		selected.addTarget(current, candidates, r.recovery.isLinkLimited, now)
+	case !hasLease:
+		r.addDirectPulls(&selected, current, &location, now)
+		if len(selected.targets) == 0 {
+			r.keepLateParent(&selected, current, location.slots, now)
+		}
+	}
+	return selected
+}
+
+// resolveLease returns the lease under which this relay may pull from the halls: subscriberLease, or that of one of
+// slots. It is zero if there is none.
+func (r *Router) resolveLease(subscriberLease live.Lease, slots []topology.Slot) live.Lease {
+	// A subscriber can name a lease that a hall has since reported as superseded. It would only be rejected again.
+	if subscriberLease.Slot != "" && subscriberLease.Token >= r.newerGrants[subscriberLease.Slot].Token {
+		return subscriberLease
+	}
 	for _, slot := range slots {
-		if parent := r.acquireSource(r.view.Nodes[slot.Holder], now); parent != nil && parent.isHealthy {
-			if neededShards&^parent.unreachableShards == 0 {
-				selected.isReachable = true // both halls seem to be down, so a handoff would not help
-			} else if r.mayUse(current, parent, now) {
-				candidates = append(candidates, target{parent, slot.ID, slot.Token})
+		if slot.Holder == r.self.ID {
+			return live.Lease{Slot: slot.ID, Token: slot.Token}
+		}
+	}
+	return live.Lease{}
+}
+
+// selectHalls is the selection of a parent. It takes the first copy from both halls, so a failed hall costs no time.
+func (r *Router) selectHalls(current *route, location *streamLocation, lease live.Lease, now time.Time) selection {
+	var selected selection
+	for _, assignment := range location.assignments {
+		isNeeded := location.neededShards&(1<<assignment.Shard) != 0
+		for _, origin := range r.acquireOrigins(assignment.Shard, now) {
+			if origin.connection != nil && !current.isAvoided(origin, now) {
+				selected.targets = append(selected.targets, target{origin, lease.Slot, lease.Token})
+				selected.isReachable = selected.isReachable || origin.isReachable() && isNeeded
 			}
 		}
 	}
-	deferFullCandidates(current, candidates)
-	slices.SortStableFunc(candidates, func(a, b target) int {
-		return cmp.Compare(a.source.unreachableShards&neededShards, b.source.unreachableShards&neededShards)
-	})
-	selected.isPreferred = len(candidates) > 0 && candidates[0].slot == slots[0].ID && lease.Slot == ""
-	selected.isPartial = selected.isPartial && len(candidates) == 0
-	if len(candidates) == 0 && lease.Slot == "" {
-		for _, assignment := range assignments {
-			origins, isOverLimit := r.listDirectCandidates(current, assignment.Shard, now)
-			selected.addTarget(current, origins, r.recovery.isLimited, now)
-			selected.isReachable = selected.isReachable || (isOverLimit || len(origins) > 0) && neededShards&(1<<assignment.Shard) != 0
-		}
-		selected.isPartial = !selected.coversShards(assignments)
-		if len(selected.targets) == 0 {
-			r.keepLateParent(&selected, current, slots, now)
-		}
-		return selected
-	}
-	selected.addTarget(current, candidates, r.recovery.isLinkLimited, now)
-	selected.isReachable = selected.isReachable || len(candidates) > 0
+	selected.isPartial = !selected.coversShards(location.assignments)
+	hasAllHalls := len(selected.targets) == len(topology.Halls)*len(location.assignments)
+	selected.isPreferred = selected.isReachable && hasAllHalls
 	return selected
+}
+
+// addDirectPulls selects one hall of each shard, for a relay that has neither a lease nor a parent.
+func (r *Router) addDirectPulls(selected *selection, current *route, location *streamLocation, now time.Time) {
+	for _, assignment := range location.assignments {
+		origins, isOverLimit := r.listDirectCandidates(current, assignment.Shard, now)
+		selected.addTarget(current, origins, r.recovery.isLimited, now)
+		isServed := isOverLimit || len(origins) > 0
+		selected.isReachable = selected.isReachable || isServed && location.neededShards&(1<<assignment.Shard) != 0
+	}
+	selected.isPartial = !selected.coversShards(location.assignments)
 }
 
 // mayUse reports whether current may stay at or move to candidate, which is healthy. It moves only to a source
@@ -188,28 +210,4 @@ func (selected *selection) addTarget(current *route, candidates []target, isLimi
 		best, selected.isPreferred = candidates[inUse], false
 	}
 	selected.targets = append(selected.targets, best)
-}
-
-// rankSlots is listRankedSlots with the newest grants known here.
-func (r *Router) rankSlots(current *route) []topology.Slot {
-	slots := r.listRankedSlots(r.view, current.stream.Name, current.hash)
-	for index, slot := range slots {
-		if newer := r.newerGrants[slot.ID]; newer.Token > slot.Token {
-			slots[index] = newer
-		}
-	}
-	return slots
-}
-
-// listRankedSlots returns the slots of stream, whose hash is given, in order of preference. All edges agree on one parent
-// for an ordinary stream, so that it is pulled from the origins once; they spread over the slots of a hot one.
-func (r *Router) listRankedSlots(view *topology.View, stream string, hash uint64) []topology.Slot {
-	slots := slices.Clone(view.GetSlots(stream))
-	if len(view.HotStreams[stream]) > 0 {
-		hash ^= r.selfHash
-	}
-	slices.SortFunc(slots, func(a, b topology.Slot) int {
-		return cmp.Compare(topology.MixHash(hash^topology.HashString(a.ID)), topology.MixHash(hash^topology.HashString(b.ID)))
-	})
-	return slots
 }
