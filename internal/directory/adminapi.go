@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net/http"
 	"net/http/httputil"
@@ -30,9 +29,9 @@ const (
 
 // serveAdmin runs the admin listener until ctx ends.
 func (s *server) serveAdmin(ctx context.Context) error {
-	mux := http.NewServeMux()
+	mux, routes := http.NewServeMux(), s.newLeaderAdminHandler()
 	mux.Handle("GET /v1/replica", s.requireAdminToken(http.HandlerFunc(s.serveReplicaStatus)))
-	mux.Handle("/v1/", s.requireAdminToken(s.addRequestID(s.forwardToLeader(s.newLeaderAdminHandler()))))
+	mux.Handle("/v1/", s.requireAdminToken(requireDefinedInput(routes, s.addRequestID(s.forwardToLeader(routes)))))
 	mux.Handle("/", dashboard.NewHandler())
 	return s.serveOperators(ctx, allowOtherOrigins(mux))
 }
@@ -92,7 +91,7 @@ func (s *server) forwardToLeader(local http.Handler) http.Handler {
 
 // newLeaderAdminHandler returns the endpoints that only the leader answers. Reads first confirm the leadership, so a
 // deposed leader never reports stale state.
-func (s *server) newLeaderAdminHandler() http.Handler {
+func (s *server) newLeaderAdminHandler() *http.ServeMux {
 	mux := http.NewServeMux()
 	for pattern, handle := range map[string]adminHandler{
 		"GET /v1/request-id":                   (*term).serveRequestID,
@@ -152,18 +151,6 @@ func (s *server) writeLeaderError(writer http.ResponseWriter, err error) {
 	} else {
 		writeError(writer, err)
 	}
-}
-
-func decodeAdminBody(request *http.Request, value any) error {
-	decoder := json.NewDecoder(http.MaxBytesReader(nil, request.Body, maxAdminBodyBytes))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(value); err != nil {
-		return fmt.Errorf("%w: %w", state.ErrInvalid, err)
-	}
-	if _, err := decoder.Token(); err != io.EOF {
-		return fmt.Errorf("%w: the body must be one JSON value of at most %d bytes", state.ErrInvalid, maxAdminBodyBytes)
-	}
-	return nil
 }
 
 func writeError(writer http.ResponseWriter, err error) {

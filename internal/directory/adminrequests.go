@@ -3,6 +3,7 @@ package directory
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"hash/fnv"
 	"io"
@@ -107,15 +108,35 @@ func (s *server) parseRequestID(request *http.Request) (*http.Request, error) {
 	return request.WithContext(context.WithValue(request.Context(), requestIDKey{}, id)), err
 }
 
-// commitRequest commits an operator's command. It outlasts the caller, so that a change that takes effect is logged.
+// commitRequest commits an operator's command, if the conditions in the request's query hold.
 func (t *term) commitRequest(request *http.Request, command state.Command) (state.Result, error) {
+	return t.commitUnlessConflict(request, command, func() error { return t.findConflict(request, command) })
+}
+
+// commitUnlessConflict commits command unless findConflict, which is called with server.mutex, returns an error. The
+// request's ID precedes that call, so it refuses the command if its target changes after it. The commit outlasts the
+// caller, so that a change that takes effect is logged.
+func (t *term) commitUnlessConflict(
+	request *http.Request, command state.Command, findConflict func() error,
+) (state.Result, error) {
 	if err := request.Context().Err(); err != nil {
 		return state.Result{}, err
 	}
+	t.mutex.Lock()
+	conflict := findConflict()
+	t.mutex.Unlock()
 	if id := getRequestID(request); id != nil {
+		// An expired ID has no effect, but still finds an earlier attempt, which may be the cause of the conflict.
+		id.IsExpired = id.IsExpired || conflict != nil
 		command.Request = &id.RequestID
+	} else if conflict != nil {
+		return state.Result{}, conflict
 	}
-	return t.commit(context.WithoutCancel(request.Context()), command)
+	result, err := t.commit(context.WithoutCancel(request.Context()), command)
+	if conflict != nil && errors.Is(err, state.ErrStaleRequest) {
+		err = conflict
+	}
+	return result, err
 }
 
 // executeRequest is commitRequest for commands whose only result is their error.

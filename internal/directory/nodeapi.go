@@ -28,7 +28,8 @@ func (s *server) newNodeHandler() http.Handler {
 	mux.Handle("GET "+pathRequestID, s.requireRole(http.HandlerFunc(s.servePeerRequestID), topology.RoleDirectory))
 	mux.Handle("POST "+pathJournal, s.requireRole(http.HandlerFunc(s.serveJournal), topology.RoleDirectory))
 	mux.Handle("POST "+pathJournalEntries, s.requireRole(http.HandlerFunc(s.serveJournalEntries), topology.RoleDirectory))
-	mux.Handle("/v1/", s.requireRole(s.requireAdminToken(s.newLeaderAdminHandler()), topology.RoleDirectory))
+	routes := s.newLeaderAdminHandler()
+	mux.Handle("/v1/", s.requireRole(s.requireAdminToken(requireDefinedInput(routes, routes)), topology.RoleDirectory))
 	mux.Handle("POST "+protocol.PathHeartbeat,
 		s.requireRole(s.callers.recordCalls(adaptNodeCall(s, (*term).handleHeartbeat)), topology.RoleRelay, topology.RoleOrigin))
 	mux.Handle("POST "+protocol.PathOpen, s.requireRole(adaptNodeCall(s, (*term).handleOpen), topology.RoleRelay))

@@ -3,6 +3,7 @@ package directory
 import (
 	"cmp"
 	"fmt"
+	"hash/fnv"
 	"maps"
 	"net/http"
 	"slices"
@@ -30,7 +31,16 @@ func (t *term) serveSaleAddition(request *http.Request) (any, error) {
 		ID:     cmp.Or(body.ID, body.Stream+"-"+strconv.FormatInt(body.Opens.Unix(), 10)),
 		Stream: body.Stream, Opens: body.Opens, Ends: body.Ends, ExpectedViewers: body.ExpectedViewers, Bitrates: body.Bitrates,
 	}
-	if err := t.executeRequest(request, state.Command{AddSale: &state.SaleAddition{Sale: sale, Now: time.Now()}}); err != nil {
+	findConflict := func() error {
+		existing, found := t.state.Sales[sale.ID]
+		if body.ID != "" || !found || hashSale(existing) == hashSale(sale) {
+			return nil
+		}
+		return fmt.Errorf("%w: sale %s already opens then, for %d viewers; remove it, or give its id to replace it",
+			state.ErrConflict, existing.ID, existing.ExpectedViewers)
+	}
+	command := state.Command{AddSale: &state.SaleAddition{Sale: sale, Now: time.Now()}}
+	if _, err := t.commitUnlessConflict(request, command, findConflict); err != nil {
 		return nil, err
 	}
 	added := t.describeSales([]state.Sale{sale})[0]
@@ -38,6 +48,13 @@ func (t *term) serveSaleAddition(request *http.Request) (any, error) {
 		t.logger.Warn("the cluster may not carry a sale", "sale", added.ID, "reason", added.Warning)
 	}
 	return added, nil
+}
+
+// hashSale returns admin.Sale.Digest.
+func hashSale(sale state.Sale) string {
+	digest := fnv.New64a()
+	fmt.Fprintln(digest, sale.Stream, sale.Opens.UTC(), sale.Ends.UTC(), sale.ExpectedViewers, sale.Bitrates)
+	return strconv.FormatUint(digest.Sum64(), 16)
 }
 
 func (t *term) serveSaleRemoval(request *http.Request) (any, error) {
@@ -59,6 +76,7 @@ func (t *term) describeSales(sales []state.Sale) []admin.Sale {
 	observation := observe.BuildObservation(t.state, t.tracker, t.getElapsed())
 	for index, sale := range sales {
 		described[index] = admin.Sale{ID: sale.ID, Stream: sale.Stream, Opens: sale.Opens, Ends: sale.Ends, ExpectedViewers: sale.ExpectedViewers, Bitrates: sale.Bitrates}
+		described[index].Digest = hashSale(sale)
 		if len(checked) < maxCheckedSales && time.Now().Before(sale.Ends) {
 			checked[index] = observe.ConvertSale(sale, t.tracker)
 		}

@@ -136,6 +136,11 @@ func (r *IngestRequest) getGrantHeader() string {
 	return grantHeader
 }
 
+// ingestParameters lists every query parameter of an IngestRequest.
+var ingestParameters = []string{
+	"token", "ticket", "pin", "handoff", "hops", "lower", "full_bitrate", "continues", "withdraw", "ended_age_ms",
+}
+
 // ParseIngestRequest validates and decodes a request for stream, except for its
 // Token. The result has a Grant if and only if the method is GET.
 func ParseIngestRequest(stream string, request *http.Request) (IngestRequest, error) {
@@ -146,6 +151,9 @@ func ParseIngestRequest(stream string, request *http.Request) (IngestRequest, er
 	}
 	parsed := IngestRequest{Stream: stream, Ticket: query.Ticket, Pinned: query.Pinned, Handoff: query.Handoff, Hops: query.Hops}
 	values := request.URL.Query()
+	if err := CheckParameters(values, ingestParameters...); err != nil {
+		return IngestRequest{}, err
+	}
 	parseNumber := func(name string, limit uint64) uint64 {
 		number, parseErr := strconv.ParseUint(cmp.Or(values.Get(name), "0"), 10, 64)
 		if parseErr != nil || number > limit {

@@ -1,4 +1,5 @@
 // The changes that an operator can make. Each is confirmed in one dialog, which also shows its failure.
+// Each names the state that its dialog showed, so that the directory refuses it if that has changed meanwhile.
 
 import { ApiError, callApi } from "./api.js";
 import { formatQuantity, getElement, getInput } from "./elements.js";
@@ -75,26 +76,30 @@ export function confirmAction(action) {
 }
 
 /** @param {import("./api.js").ClusterNode} node */
-export function confirmDrain({ id, tier, last_report: report }) {
+export function confirmDrain({ id, incarnation, tier, last_report: report }) {
   const clients = `${formatQuantity(report?.viewer_count ?? 0, "viewer")} and ${formatQuantity(report?.broadcaster_count ?? 0, "broadcaster")}`;
   const encoders = report?.encoder_count ? ` It waits for ${formatQuantity(report.encoder_count, "stock encoder")}, which cannot be moved.` : "";
   confirmAction({
-    title: `Drain ${id}?`, verb: "Drain", perform: () => callApi(`nodes/${encodeURIComponent(id)}/drain`, "POST"),
+    title: `Drain ${id}?`, verb: "Drain",
+    perform: () => callApi(`nodes/${encodeURIComponent(id)}/drain?if_incarnation=${incarnation}`, "POST"),
     text: `It admits nobody, and hands off its ${clients}.${encoders} Once it is empty, ${tier === "cloud" ? "it is terminated" : "it returns only by a restart"}.`,
   });
 }
 
 /** @param {import("./api.js").ClusterNode} node */
-export function confirmUndrain({ id }) {
-  confirmAction({ title: `Cancel the drain of ${id}?`, text: "It admits clients again.", verb: "Undrain", perform: () => callApi(`nodes/${encodeURIComponent(id)}/undrain`, "POST") });
+export function confirmUndrain({ id, incarnation }) {
+  confirmAction({
+    title: `Cancel the drain of ${id}?`, text: "It admits clients again.", verb: "Undrain",
+    perform: () => callApi(`nodes/${encodeURIComponent(id)}/undrain?if_incarnation=${incarnation}`, "POST"),
+  });
 }
 
 /** @param {import("./api.js").Stream} stream */
-export function confirmEnd({ name, viewer_count: viewerCount }) {
+export function confirmEnd({ name, epoch, viewer_count: viewerCount }) {
   confirmAction({
     title: `End the broadcast of ${name}?`, verb: "End broadcast", option: "Also revoke its stream keys",
     text: `The video stops for ${formatQuantity(viewerCount, "viewer")}, and the recording is kept. Unless its keys are revoked, the seller's encoder can start again.`,
-    perform: (isRevoked) => callApi(`streams/${encodeURIComponent(name)}/end?revoke=${isRevoked}`, "POST"),
+    perform: (isRevoked) => callApi(`streams/${encodeURIComponent(name)}/end?revoke=${isRevoked}&if_epoch=${epoch}`, "POST"),
   });
 }
 

@@ -19,7 +19,7 @@
  * @typedef {{viewer_count: number, broadcaster_count: number, encoder_count: number, limit: number, reserved: number,
  *   ack_backlog: number, disk_free_bytes?: number}} Report
  * @typedef {{id: string, tier: string, region?: string, hall?: string, shard: number, state: string, live: boolean,
- *   last_report?: Report}} ClusterNode
+ *   incarnation: number, last_report?: Report}} ClusterNode
  * @typedef {{gateway: string, queue_reason?: string, bitrate?: number, frame_rate?: number, keyframe_interval_s?: number,
  *   silence_s?: number, ack_backlog: number}} Ingest
  * @typedef {{time: string, node: string, warning?: boolean, message: string, detail?: string}} StreamEvent
@@ -28,7 +28,8 @@
  *   incidents?: Incident[]}} Stream
  * @typedef {{streams: Stream[], match_count: number, next?: string}} StreamPage
  * @typedef {{node: string, tier: string, region?: string, viewer_count: number, parent_rate: number}} StreamRelay
- * @typedef {{id: string, stream: string, opens: string, ends: string, expected_viewers: number, warning?: string}} Sale
+ * @typedef {{id: string, stream: string, opens: string, ends: string, expected_viewers: number, digest?: string,
+ *   warning?: string}} Sale
  */
 
 export const RELAY_TIERS = ["edge", "cloud", "central"];

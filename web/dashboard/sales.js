@@ -11,10 +11,10 @@ const dialog = /** @type {HTMLDialogElement} */ (getElement("sale-dialog"));
 let hasAutoscaler = false;
 
 /** @param {Sale} sale */
-function createSale({ id, stream, opens, expected_viewers: viewerCount, warning }) {
+function createSale({ id, digest, stream, opens, expected_viewers: viewerCount, warning }) {
   const confirmRemoval = () => confirmAction({
     title: `Remove the sale ${id}?`, verb: "Remove", text: `No capacity will be ordered ahead for ${stream} on ${formatDate(opens)}.`,
-    perform: () => callApi(`sales/${encodeURIComponent(id)}`, "DELETE"),
+    perform: () => callApi(`sales/${encodeURIComponent(id)}${digest ? `?if_digest=${digest}` : ""}`, "DELETE"),
   });
   const title = createElement("span", "", createElement("strong", "", stream), `, ${formatQuantity(viewerCount, "viewer")} `,
     createElement("span", "good", Date.parse(opens) <= Date.now() ? "open" : ""));

@@ -232,7 +232,7 @@ type StreamPage struct {
 
 // Sale is a calendar entry that the autoscaler orders capacity for.
 type Sale struct {
-	// ID is chosen by the caller, or derived from Stream and Opens if empty. Adding an existing ID replaces that sale.
+	// ID is chosen by the caller, or derived from Stream and Opens if empty. Only a chosen ID replaces another sale.
 	ID              string    `json:"id"`
 	Stream          string    `json:"stream"`
 	Opens           time.Time `json:"opens"`
@@ -240,6 +240,8 @@ type Sale struct {
 	ExpectedViewers int       `json:"expected_viewers"`
 	// Bitrates are the expected peak bit/s of the stream's renditions. They are needed if it goes live only as the sale opens.
 	Bitrates []uint64 `json:"bitrates,omitempty"`
+	// Digest, in a response, changes with any of the fields above.
+	Digest string `json:"digest,omitempty"`
 	// Warning, in a response, says why the cluster may not carry the sale.
 	Warning string `json:"warning,omitempty"`
 }

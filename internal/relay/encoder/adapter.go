@@ -74,8 +74,8 @@ func (a *Adapter) Shutdown(ctx context.Context) {
 // HandleRTMP publishes an encoder whose stream key is "STREAM?token=TOKEN", with the optional parameters bitrate and lower.
 func (a *Adapter) HandleRTMP(ctx context.Context, streamKey string, source media.Source) error {
 	stream, rawQuery, _ := strings.Cut(strings.TrimSpace(streamKey), "?")
-	query, _ := url.ParseQuery(rawQuery) // a malformed pair is left out
-	err := a.publishSource(ctx, "rtmp", stream, query.Get("token"), query, source, nil)
+	query, _ := url.ParseQuery(rawQuery) // parseParameters refuses a malformed one
+	err := a.publishSource(ctx, "rtmp", stream, query.Get("token"), rawQuery, source, nil)
 	if err != nil && convertToRefusal(err).Code == wire.CodeUnauthorized {
 		return rtmp.KeyError{Err: err}
 	}
@@ -89,7 +89,7 @@ func (a *Adapter) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	ctx, controller := context.WithoutCancel(request.Context()), http.NewResponseController(w)
 	controller.SetWriteDeadline(time.Time{})
 	source := newPostSource(request.Body, controller)
-	err := a.publishSource(ctx, "http", request.PathValue("stream"), auth.GetRequestToken(request), request.URL.Query(), source, request.Context().Done())
+	err := a.publishSource(ctx, "http", request.PathValue("stream"), auth.GetRequestToken(request), request.URL.RawQuery, source, request.Context().Done())
 	controller.SetWriteDeadline(time.Now().Add(postIdleTimeout))
 	if err == nil {
 		w.WriteHeader(http.StatusNoContent)
@@ -177,7 +177,7 @@ func (a *Adapter) removeConnection(stream string) {
 
 // publishSource quotes nothing of a request until its token is verified:
 // a seller may have pasted the token in place of the stream name.
-func (a *Adapter) publishSource(ctx context.Context, protocol, stream, token string, query url.Values, source media.Source, senderDone <-chan struct{}) error {
+func (a *Adapter) publishSource(ctx context.Context, protocol, stream, token, rawQuery string, source media.Source, senderDone <-chan struct{}) error {
 	if segment.ValidateStreamName(stream) != nil || token == "" {
 		const message = "expected a stream name and a publish token, as in STREAM?token=TOKEN"
 		diagnosis.LogRefusal(a.Logger, protocol, "(malformed key)", message)
@@ -210,8 +210,7 @@ func (a *Adapter) publishSource(ctx context.Context, protocol, stream, token str
 	options.senderDone, options.stops, options.isShuttingDown, options.remainders = senderDone, stops, &a.isShuttingDown, &a.remainders
 	options.spool, options.IsDirectoryReachable = a.spool, a.IsDirectoryReachable
 	options.Publisher.Stream, options.Publisher.Token = stream, token
-	options.Publisher.AcceptLower = query.Get("lower") == "1"
-	if options.Bitrates, err = ParseBitrates(query.Get("bitrate")); err == nil {
+	if options.Bitrates, options.Publisher.AcceptLower, err = parseParameters(rawQuery); err == nil {
 		err = publishThrough(ctx, source, options, a.open)
 	}
 	options.Logger.Info("encoder left", "stream", stream, "error", err)
