@@ -12,6 +12,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/monitor"
 	"github.com/vokalo-live/vokalo/internal/relay/control"
 	"github.com/vokalo-live/vokalo/internal/relay/delivery"
+	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -35,6 +36,12 @@ func (r *relay) registerMonitoring(registerer prometheus.Registerer) {
 		"parent":  func(report topology.Report) float64 { return report.ParentRate },
 	} {
 		addGauge("reserved_bytes_per_second", "Reserved egress.", prometheus.Labels{"duty": duty}, getRate)
+	}
+	for reason := range ledger.HoldReasonCount {
+		promauto.With(registerer).NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "vokalo_relay_held_bytes_per_second", Help: "Free egress that is kept for expected load.",
+			ConstLabels: prometheus.Labels{"reason": reason.String()},
+		}, func() float64 { return r.Admission.SumHolds(reason) })
 	}
 	addGauge("limit_bytes_per_second", "Reserved egress up to which newcomers are admitted.", nil, func(report topology.Report) float64 { return report.Limit })
 	addGauge("reserve_used_bytes_per_second", "Egress of the viewers in the failover reserve.", nil, func(report topology.Report) float64 { return report.ReserveUsed })

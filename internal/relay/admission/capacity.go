@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"math"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/relay/ledger"
@@ -19,6 +20,9 @@ const (
 	parentLeadTicks   = 2
 	parentGrowthTicks = 12
 )
+
+// addedViewerLoad is the priorities at which viewers add to a relay's load although they could wait.
+const addedViewerLoad = ledger.NewViewerLoad | 1<<ledger.PriorityBalance
 
 // forecast is the load that the relay expects, besides its entries.
 type forecast struct {
@@ -71,38 +75,30 @@ func (c *Controller) GetFree(priority ledger.Priority) float64 {
 	return c.getFree(priority)
 }
 
-// getFree returns the ledger's free capacity, less what is expected at higher priorities.
+// getFree returns the ledger's free capacity, less the holds that block priority.
 func (c *Controller) getFree(priority ledger.Priority) float64 {
-	free := c.ledger.GetFree(priority)
-	if priority >= ledger.PriorityKeep {
-		return free
+	free, heldRate := c.ledger.GetFree(priority), c.ledger.GetHeldRate(priority)
+	if !addedViewerLoad.Has(priority) {
+		return free - heldRate
 	}
-	free -= max(c.forecast.maxParentRate-c.ledger.GetTotal(ledger.KindSubscriptions).Rate, 0)
-	if priority != ledger.PriorityBalance && priority != ledger.PriorityOptional {
-		free -= c.refill.offlineRate
-	}
-	if priority == ledger.PrioritySeller || priority == ledger.PriorityOptional {
-		return free
-	}
-	if c.cluster.maxLoad > 0 {
-		maxLoad := c.cluster.maxLoad
-		if priority >= ledger.PriorityNewcomer {
-			maxLoad += c.getSmallStreamRate()
-		}
-		free = min(free, maxLoad-c.ledger.GetViewerTotal().Rate)
-	}
-	if priority < ledger.PriorityBalance {
-		free -= c.getRefillHold() + c.getIntakeHold()
-	}
-	if priority == ledger.PriorityUpgrade {
-		queued := max(c.queue.total.rate, c.cluster.queuedRatePerRelay)
-		expected := max(c.forecast.growth, 0)*demandHorizon.Seconds() + queued
-		free -= max(expected-c.cluster.cloudFreePerRelay, 0)
-	}
+	// Subscriptions take nothing from the limit on viewers.
+	free = min(free, c.getFreeViewerRate(priority)+c.ledger.SumHolds(ledger.HoldEndedSubscriptions)) - heldRate
 	if c.ledger.IsLate() {
 		return min(free, 0)
 	}
 	return free
+}
+
+// getFreeViewerRate returns what the viewers leave of the rate that the other relays could take over. It may be +Inf.
+func (c *Controller) getFreeViewerRate(priority ledger.Priority) float64 {
+	maxLoad := c.cluster.maxLoad
+	if maxLoad <= 0 {
+		return math.Inf(1)
+	}
+	if priority >= ledger.PriorityNewcomer {
+		maxLoad += c.getSmallStreamRate()
+	}
+	return maxLoad - c.ledger.GetViewerTotal().Rate
 }
 
 // getSmallStreamRate returns the rate that is open only to streams other than the dominant ones.

@@ -188,6 +188,7 @@ func (c *Controller) setLoads(loads *topology.Loads) {
 	senders := k.countSenders(loads)
 	c.fillPools(loads, senders)
 	c.setBudgets(loads, senders)
+	c.renewHolds()
 }
 
 // fillPools weighs the peers that loads lists.

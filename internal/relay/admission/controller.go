@@ -94,7 +94,7 @@ func (c *Controller) SetAccepting(accepting bool) {
 	accepting = accepting && !c.sealed
 	if accepting && !c.accepting && c.self.Tier != topology.TierCloud {
 		// The viewers of its previous process may be in other relays' reserves.
-		c.refill.recordRelease(c.self.EgressRate)
+		c.recordRelease(c.self.EgressRate)
 	}
 	c.accepting = accepting
 }
@@ -154,6 +154,7 @@ func (c *Controller) Tick(now time.Time, evidence *ledger.Evidence) ledger.Estim
 	c.starts.advance(now, c.getSpareRate())
 	c.tickets.advance(now)
 	c.advanceForecast(elapsed)
+	c.renewHolds()
 	c.queue.allStreams.setMinimumWait(c.getSupply(ledger.PriorityCrowd))
 	c.queue.smallStreams.setMinimumWait(c.getSupply(ledger.PriorityNewcomer))
 	return estimates

@@ -56,7 +56,7 @@ func (c *Controller) recordDeparture(viewer *ledger.Entry) {
 	if viewer.AskedAt.IsZero() { // a move frees nothing in the cluster
 		c.forecast.released += viewer.Rate
 	}
-	c.refill.recordRelease(viewer.Rate)
+	c.recordRelease(viewer.Rate)
 }
 
 // SetSubscriptions sets the number and the rate of the subscriptions that downstream relays hold.
@@ -66,6 +66,7 @@ func (c *Controller) SetSubscriptions(count int, rate float64) {
 	// A new subscription may begin with all of the cache, which is written ahead of the viewers' segments.
 	c.starts.backlog += max(rate-c.ledger.GetTotal(ledger.KindSubscriptions).Rate, 0) * timing.Retention.Seconds()
 	c.ledger.SetSubscriptions(count, rate)
+	c.renewSubscriptionHold()
 }
 
 // GetReserved returns the rate of all entries.

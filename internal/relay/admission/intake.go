@@ -28,6 +28,7 @@ func (c *Controller) SetRefusalCost(seconds, wireSize float64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.queue.refusalTime, c.queue.refusalSize = seconds, wireSize
+	c.renewIntakeHold()
 }
 
 // getRefusalRate returns the retries per second that the relay can afford.

@@ -131,6 +131,7 @@ func (c *Controller) enqueue(now time.Time, size queueSize, client Client) Decis
 
 	q.wheel[(q.position+int((hint+TickInterval/2)/TickInterval))%wheelSize].add(size, 1)
 	q.total.add(size, 1)
+	c.renewDemandHold()
 	return Decision{Action: Queue, RetryAfter: hint, EstimatedWait: c.estimateWait(now, client, hint)}
 }
 

@@ -1,8 +1,6 @@
 package admission
 
 import (
-	"time"
-
 	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
@@ -18,9 +16,6 @@ const (
 	// reserves.
 	massReleaseShare = 0.08
 	releaseHoldTicks = 12
-	// A viewer is found unreachable no sooner than 4 s after it went offline. Its rate is withheld for offlineHoldTicks,
-	// which covers the rest of an outage of 10 s, and its next attempt.
-	offlineHoldTicks = int(8 * time.Second / TickInterval)
 )
 
 // refill keeps free capacity for the viewers that are in some relay's failover reserve, ahead of the queue.
@@ -31,20 +26,17 @@ type refill struct {
 	// pause.
 	releases [releaseHoldTicks]float64
 	position int
-	// offlineRates holds the rate of the viewers that were found unreachable in each of the latest ticks.
-	offlineRates    [offlineHoldTicks]float64
-	offlinePosition int
-	offlineRate     float64 // their sum
 }
 
-func (r *refill) recordRelease(rate float64) { r.releases[r.position] += rate }
+// recordRelease counts rate toward a sudden loss of viewers. A negative rate exempts a release that follows.
+func (c *Controller) recordRelease(rate float64) {
+	c.refill.releases[c.refill.position] += rate
+	c.renewRefillHold()
+}
 
 func (r *refill) advance() {
 	r.position = (r.position + 1) % releaseHoldTicks
 	r.releases[r.position] = 0
-	r.offlinePosition = (r.offlinePosition + 1) % offlineHoldTicks
-	r.offlineRates[r.offlinePosition] = 0
-	r.offlineRate = sumRates(r.offlineRates[:])
 }
 
 func sumRates(rates []float64) (total float64) {
@@ -54,20 +46,12 @@ func sumRates(rates []float64) (total float64) {
 	return total
 }
 
-// HoldForResume withholds the rate of an unreachable viewer from newcomers and upgrades. Call it before Release.
-func (c *Controller) HoldForResume(viewer *ledger.Entry) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.refill.offlineRates[c.refill.offlinePosition] += viewer.Rate
-	c.refill.offlineRate += viewer.Rate
-}
-
 // SkipReleaseHold keeps the release of an entry that no viewer has used out of the sudden losses, which are withheld
 // from newcomers. Call it before Release.
 func (c *Controller) SkipReleaseHold(unused *ledger.Entry) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.refill.recordRelease(-unused.Rate)
+	c.recordRelease(-unused.Rate)
 }
 
 // getReserveUsed returns the rate of the viewers that must leave for this relay's reserve to be whole.

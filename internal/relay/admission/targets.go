@@ -89,7 +89,7 @@ func (c *Controller) drawViewerTarget(reason wire.HandoffReason, rate float64) (
 			target = k.rebalance.drawWithinBudget(c.random, rate)
 		}
 		if target != nil {
-			c.refill.recordRelease(-rate) // it will not be in a reserve
+			c.recordRelease(-rate) // it will not be in a reserve
 		}
 	case wire.HandoffDrain:
 		target = c.drawDrainTarget(rate, &k.outsideDrain)

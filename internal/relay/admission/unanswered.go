@@ -58,6 +58,7 @@ func (c *Controller) ObserveConnections(now time.Time, counts ConnectionCounts) 
 		}
 	}
 	m.counts, m.observedAt, m.viewerCount = counts, now, 0
+	c.renewIntakeHold()
 }
 
 // getUnansweredRate returns the rate that the viewers of closed connections would request. It is at most the link's,

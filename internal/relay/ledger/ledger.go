@@ -108,6 +108,7 @@ type Ledger struct {
 	totals  [kindCount]Total
 	streams map[string]*stream
 	sellers list.List // of *Entry, ordered as stream.viewers
+	holds   holdTable
 
 	link      *linkEstimator
 	resources *resource.Model

@@ -50,6 +50,7 @@ type Estimates struct {
 func (l *Ledger) Observe(now time.Time, evidence *Evidence) Estimates {
 	isTickLate := l.isTickLate(now)
 	l.observedAt = now
+	l.expireHolds(now)
 	l.acceptedRate = min(l.acceptedRate, l.GetReserved())
 	l.isLate = evidence.Delivery.WriteLag > maxWriteLag
 

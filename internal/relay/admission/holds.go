@@ -1,0 +1,67 @@
+package admission
+
+import (
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/relay/ledger"
+)
+
+// A viewer is found unreachable no sooner than 4 s after it went offline. Its rate is withheld for offlineHoldTime,
+// which covers the rest of an outage of 10 s, and its next attempt.
+const offlineHoldTime = 8 * time.Second
+
+// renewHolds sets every hold that follows from the relay's state. An event that must block the very next request
+// renews its own hold too.
+func (c *Controller) renewHolds() {
+	c.renewSubscriptionHold()
+	c.renewRefillHold()
+	c.renewIntakeHold()
+	c.renewDemandHold()
+}
+
+// renewSubscriptionHold expects the subscriptions that have ended back: what a failure frees is not free.
+func (c *Controller) renewSubscriptionHold() {
+	endedRate := c.forecast.maxParentRate - c.ledger.GetTotal(ledger.KindSubscriptions).Rate
+	c.ledger.SetHold(ledger.Hold{
+		Reason: ledger.HoldEndedSubscriptions, Rate: endedRate, BlockedPriorities: ledger.DeferrableLoad,
+	})
+}
+
+func (c *Controller) renewRefillHold() {
+	c.ledger.SetHold(ledger.Hold{
+		Reason: ledger.HoldRefill, Rate: c.getRefillHold(), BlockedPriorities: ledger.NewViewerLoad,
+	})
+}
+
+func (c *Controller) renewIntakeHold() {
+	c.ledger.SetHold(ledger.Hold{
+		Reason: ledger.HoldIntake, Rate: c.getIntakeHold(), BlockedPriorities: ledger.NewViewerLoad,
+	})
+}
+
+// renewDemandHold keeps from upgrades what newcomers will need beyond the free cloud relays.
+func (c *Controller) renewDemandHold() {
+	queuedRate := max(c.queue.total.rate, c.cluster.queuedRatePerRelay)
+	expectedRate := max(c.forecast.growth, 0)*demandHorizon.Seconds() + queuedRate
+	c.ledger.SetHold(ledger.Hold{
+		Reason: ledger.HoldExpectedDemand, Rate: expectedRate - c.cluster.cloudFreePerRelay,
+		BlockedPriorities: ledger.Upgrades,
+	})
+}
+
+// HoldForResume withholds the rate of an unreachable viewer from newcomers and upgrades. Call it before Release.
+func (c *Controller) HoldForResume(viewer *ledger.Entry) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.ledger.AddHold(ledger.Hold{
+		Reason: ledger.HoldOfflineViewers, Rate: viewer.Rate, ExpiresAt: c.tickedAt.Add(offlineHoldTime),
+		BlockedPriorities: ledger.NewClientLoad,
+	})
+}
+
+// SumHolds returns the rate of the ledger's holds that have reason.
+func (c *Controller) SumHolds(reason ledger.HoldReason) float64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.ledger.SumHolds(reason)
+}
