@@ -186,6 +186,7 @@ func (c *Cluster) buildConfig(node *Node) config.Node {
 	switch node.Tier {
 	case scenario.TierDirectory:
 		settings.Directory = config.Directory{ShardCount: c.Scenario.Topology.Origins.Shards - c.AddedShardCount, AdminListen: getListenAddress(publicPortOffset)}
+		settings.Directory.Hall = node.Hall
 		if cloud := c.Scenario.Topology.Cloud; cloud != nil && cloud.Quota > 0 {
 			settings.Directory.Cloud = config.Cloud{Quota: cloud.Quota, NodeMbps: c.Scenario.ScaleMbps(cloud.Mbps), Secret: c.Secret}
 			for _, hostIndex := range c.Layout.ListHosts(scenario.TierCloud) {
@@ -196,7 +197,7 @@ func (c *Cluster) buildConfig(node *Node) config.Node {
 		settings.Origin = config.Origin{Hall: node.Hall, Shard: node.Shard}
 	default:
 		settings.Relay = config.Relay{
-			Tier: topology.Tier(node.Tier), Region: node.Region,
+			Tier: topology.Tier(node.Tier), Region: node.Region, Hall: node.Hall,
 			PublicListen: getListenAddress(publicPortOffset), PublicURL: c.GetRelayURL(endpoint), TLS: c.certificate,
 		}
 		if c.EnableRTMP && node.Tier != scenario.TierCloud {

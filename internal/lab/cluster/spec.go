@@ -14,7 +14,7 @@ type Spec struct {
 	ID     string        `json:"id"`
 	Tier   scenario.Tier `json:"tier"`
 	Region string        `json:"region,omitempty"`
-	// Hall and Shard are set for origins.
+	// Hall is set for origins, and by topology.halls. Shard is set for origins.
 	Hall  string `json:"hall,omitempty"`
 	Shard int    `json:"shard,omitempty"`
 	// IngressMbps and EgressMbps are real link rates; 0 is unlimited.
@@ -35,7 +35,9 @@ func (s Spec) GetRates() network.Rates {
 func ListOwnedSpecs(s *scenario.Scenario) []Spec {
 	var specs []Spec
 	for index := range s.Topology.Directory.Replicas {
-		specs = append(specs, Spec{ID: fmt.Sprintf("directory-%d", index+1), Tier: scenario.TierDirectory})
+		specs = append(specs, Spec{
+			ID: fmt.Sprintf("directory-%d", index+1), Tier: scenario.TierDirectory, Hall: s.Topology.GetHall(index),
+		})
 	}
 	origins := s.Topology.Origins
 	for shard := range origins.Shards {
@@ -46,8 +48,12 @@ func ListOwnedSpecs(s *scenario.Scenario) []Spec {
 			})
 		}
 	}
-	for index := range s.Topology.Central.Count {
-		specs = append(specs, newRelaySpec(fmt.Sprintf("central-%d", index+1), scenario.TierCentral, "", s.ScaleMbps(s.Topology.Central.Mbps), s.Topology.Central.CPUCores))
+	central := s.Topology.Central
+	for index := range central.Count {
+		id := fmt.Sprintf("central-%d", index+1)
+		spec := newRelaySpec(id, scenario.TierCentral, "", s.ScaleMbps(central.Mbps), central.CPUCores)
+		spec.Hall = s.Topology.GetHall(index)
+		specs = append(specs, spec)
 	}
 	for _, edge := range s.ListEdges() {
 		id := fmt.Sprintf("edge-%d-%d", edge.RegionIndex+1, edge.IndexInRegion+1)

@@ -80,7 +80,7 @@ func (e *stockEncoder) followRelay(b *broadcaster) {
 	sim, relay := b.sim, e.relay
 	for _, event := range sim.faultEvents[e.seenFaultCount:] {
 		if event.Node == relay.getName() {
-			b.record.MarkTargeted(event.Start, event.FaultIndex)
+			b.record.MarkTargeted(event.Start, event.FaultIndex, event.RepetitionIndex)
 		}
 	}
 	e.seenFaultCount = len(sim.faultEvents)

@@ -3,6 +3,7 @@ package deterministic
 import (
 	"cmp"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/directory/autoscale/provider"
@@ -68,26 +69,46 @@ func (sim *simulation) scheduleFaults() {
 		}
 		sim.Schedule(scenario.Seconds(fault.AtS), func() {
 			if sim.scenario.ResolveTarget(index).Tier == scenario.TierSite {
-				sim.applySiteFault(index)
+				sim.repeatFault(index, string(scenario.TierSite), sim.applySiteFault)
 				return
 			}
 			selected := sim.resolveTargets(fault)
 			sim.faultTargets[index] = selected
 			for _, n := range selected.nodes {
-				sim.applyNodeFault(index, n, backups[n])
+				sim.repeatFault(index, n.getName(), func(index, repetitionIndex int) {
+					sim.applyNodeFault(index, repetitionIndex, n, backups[n])
+				})
 			}
 			for _, v := range selected.viewers {
-				v.applyFault(index)
+				sim.repeatFault(index, strconv.FormatInt(v.session.ID, 10), v.applyFault)
 			}
 			for _, id := range selected.broadcasterIDs {
-				for _, b := range slices.Backward(sim.broadcasters) {
-					if b.planned.ID == id {
-						b.applyFault(index)
-						break
-					}
-				}
+				sim.repeatFault(index, sim.demand.Broadcasters[id].Name, func(index, repetitionIndex int) {
+					sim.applyBroadcasterFault(index, repetitionIndex, id)
+				})
 			}
 		})
+	}
+}
+
+// repeatFault calls apply for each firing of a fault on one target. A fault without repeat fires now.
+func (sim *simulation) repeatFault(index int, targetName string, apply func(index, repetitionIndex int)) {
+	if sim.scenario.Faults[index].Repeat == nil {
+		apply(index, 0)
+		return
+	}
+	for repetitionIndex, instant := range sim.scenario.ListRepetitions(index, targetName) {
+		sim.Schedule(instant, func() { apply(index, repetitionIndex) })
+	}
+}
+
+// applyBroadcasterFault applies a fault to the latest session of the planned broadcaster with the given ID.
+func (sim *simulation) applyBroadcasterFault(index, repetitionIndex, id int) {
+	for _, b := range slices.Backward(sim.broadcasters) {
+		if b.planned.ID == id {
+			b.applyFault(index, repetitionIndex)
+			return
+		}
 	}
 }
 
@@ -131,13 +152,13 @@ func (sim *simulation) getRestartTime(fault *scenario.Fault) time.Duration {
 	return sim.Now() + scenario.Seconds(*fault.RestartAfterS)
 }
 
-func (v *viewer) applyFault(index int) {
+func (v *viewer) applyFault(index, repetitionIndex int) {
 	if v.player == nil {
 		return
 	}
 	sim, fault := v.sim, &v.sim.scenario.Faults[index]
 	v.trace("fault %d: %s", index, fault.Action)
-	v.Record.MarkTargeted(sim.Now(), index)
+	v.Record.MarkTargeted(sim.Now(), index, repetitionIndex)
 	if fault.Action == scenario.ActionKill {
 		v.endSession(sim.Now(), false, sim.getRestartTime(fault))
 	} else {
@@ -145,10 +166,10 @@ func (v *viewer) applyFault(index int) {
 	}
 }
 
-func (b *broadcaster) applyFault(index int) {
+func (b *broadcaster) applyFault(index, repetitionIndex int) {
 	sim, fault := b.sim, &b.sim.scenario.Faults[index]
 	b.trace("fault %d: %s", index, fault.Action)
-	b.record.MarkTargeted(sim.Now(), index)
+	b.record.MarkTargeted(sim.Now(), index, repetitionIndex)
 	switch fault.Action {
 	case scenario.ActionKill:
 		b.stop()
@@ -165,9 +186,11 @@ func (b *broadcaster) applyFault(index int) {
 	}
 }
 
-func (sim *simulation) applyNodeFault(index int, n *node, backup disk) {
+func (sim *simulation) applyNodeFault(index, repetitionIndex int, n *node, backup disk) {
 	fault := &sim.scenario.Faults[index]
-	event := &verify.FaultEvent{FaultIndex: index, Node: n.getName(), Start: sim.Now(), Skipped: n.isRemoved}
+	event := &verify.FaultEvent{
+		FaultIndex: index, RepetitionIndex: repetitionIndex, Node: n.getName(), Start: sim.Now(), Skipped: n.isRemoved,
+	}
 	sim.faultEvents = append(sim.faultEvents, event)
 	if n.isRemoved {
 		return

@@ -205,7 +205,7 @@ func (sim *simulation) wasFaultInEffect(period time.Duration, matches func(*scen
 	now := sim.Now()
 	for index := range sim.scenario.Faults {
 		fault, target := &sim.scenario.Faults[index], sim.scenario.ResolveTarget(index)
-		end := scenario.Seconds(fault.AtS + fault.ForS)
+		end := scenario.Seconds(fault.GetLatestEndS())
 		switch {
 		case fault.RestartAfterS != nil:
 			end += scenario.Seconds(*fault.RestartAfterS)

@@ -79,7 +79,7 @@ func (n *node) readBack(request verify.ReadBackRequest) verify.ReadBackResult {
 }
 
 func (sim *simulation) describeRun() verify.HostRecord {
-	record := verify.HostRecord{StreamShards: map[string]int{}}
+	record := verify.HostRecord{StreamShards: map[string]int{}, SiteBytes: sim.countSiteBytes()}
 	for _, planned := range sim.demand.Broadcasters {
 		record.StreamShards[planned.Name] = sim.getShard(planned.Name)
 		// The judge knows one shard for each stream. For one that has had two, only invariantBothHalls judges the acks.

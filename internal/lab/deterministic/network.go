@@ -114,9 +114,11 @@ func (l *sharedLink) applyEffects() {
 }
 
 // applySiteFault cuts the site's link in both directions, or throttles its egress.
-func (sim *simulation) applySiteFault(index int) {
+func (sim *simulation) applySiteFault(index, repetitionIndex int) {
 	fault, egress, ingress := &sim.scenario.Faults[index], sim.network.siteEgress, sim.network.siteIngress
-	event := &verify.FaultEvent{FaultIndex: index, Node: string(scenario.TierSite), Start: sim.Now()}
+	event := &verify.FaultEvent{
+		FaultIndex: index, RepetitionIndex: repetitionIndex, Node: string(scenario.TierSite), Start: sim.Now(),
+	}
 	sim.faultEvents = append(sim.faultEvents, event)
 	sim.trace(event.Node, "fault %d: %s", index, fault.Action)
 	addCuts := func(count int) {
@@ -159,6 +161,17 @@ func (sim *simulation) measureSharedLinks() {
 			sim.resizeLink(l, load)
 		}
 	}
+}
+
+// countSiteBytes returns the numerator of site_bits_ratio. A second at either end of the window counts in proportion.
+func (sim *simulation) countSiteBytes() int64 {
+	window, _ := sim.scenario.GetSiteWindow()
+	byteCount := 0.0
+	for second, load := range sim.statistics.SiteLoads {
+		overlapS := min(window.ToS, float64(second+1)) - max(window.FromS, float64(second))
+		byteCount += max(0, overlapS) * float64(load.CarriedSize)
+	}
+	return int64(byteCount)
 }
 
 // resizeLink follows the audience's drift, but never what a fault or a queue has changed.

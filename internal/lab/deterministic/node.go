@@ -78,6 +78,7 @@ func (sim *simulation) startCluster() {
 	for index := range nodes.Directory.Replicas {
 		added := sim.addNode(scenario.TierDirectory, topology.Node{ID: fmt.Sprintf("directory-%d", index+1), Role: topology.RoleDirectory}, 0)
 		added.disk.raft = replica.NewBootstrapUpdate(nodes.Directory.Replicas)
+		added.description.Hall = nodes.GetHall(index)
 		sim.replicas = append(sim.replicas, added)
 	}
 	for _, hall := range topology.Halls {
@@ -89,7 +90,9 @@ func (sim *simulation) startCluster() {
 		}
 	}
 	for index := range nodes.Central.Count {
-		sim.addRelay(fmt.Sprintf("central-%d", index+1), scenario.TierCentral, "", nodes.Central.Mbps, nodes.Central.CPUCores)
+		name := fmt.Sprintf("central-%d", index+1)
+		added := sim.addRelay(name, scenario.TierCentral, "", nodes.Central.Mbps, nodes.Central.CPUCores)
+		added.description.Hall = nodes.GetHall(index)
 	}
 	for _, edge := range sim.scenario.ListEdges() {
 		name := fmt.Sprintf("edge-%d-%d", edge.RegionIndex+1, edge.IndexInRegion+1)

@@ -36,6 +36,15 @@ func (w Window) Describe() string {
 	return description
 }
 
+// GetSiteWindow returns the window of site_bits_ratio: the first reach window, for all channels.
+// It reports false if the scenario has no such window, or no site_mbps.
+func (s *Scenario) GetSiteWindow() (Window, bool) {
+	if s.Topology.SiteMbps == 0 || len(s.Expect.Reach) == 0 {
+		return Window{}, false
+	}
+	return Window{FromS: s.Expect.Reach[0].FromS, ToS: s.Expect.Reach[0].ToS}, true
+}
+
 // GetCeiling returns the viewer-seconds by which the window's on-time segments are divided.
 func (s *Scenario) GetCeiling(window Window) float64 {
 	switch {
@@ -75,6 +84,7 @@ var isMinimumByDefault = map[string]bool{
 	"full_ladder_share_at_end": true,
 	"group_fairness":           true,
 	"origin_reads_per_segment": false,
+	"site_bits_ratio":          false,
 	"cloud_node_s":             false,
 	"cloud_nodes_at_end":       false,
 	"peak_viewers":             true,

@@ -121,6 +121,10 @@ type Fault struct {
 	MaxMissedHLS *int `yaml:"max_missed_hls,omitempty"`
 	// MayShed allows touched viewers to be sent away with a retry hint.
 	MayShed bool `yaml:"may_shed,omitempty"`
+	// MayLower allows touched viewers that accept a lower rendition to resume at one.
+	MayLower bool `yaml:"may_lower,omitempty"`
+	// Repeat is nil for a fault that fires once.
+	Repeat *Repeat `yaml:"repeat,flow,omitempty"`
 }
 
 // GetMaxMissed returns the number of segments that a touched viewer with the given player may miss.

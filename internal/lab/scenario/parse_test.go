@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+	"time"
 )
 
 const minimalFile = `name: minimal
@@ -63,7 +64,24 @@ func TestDefaultsAndOrder(t *testing.T) {
 	}
 }
 
+func TestRepetitionsHaveAnOffsetForEachTarget(t *testing.T) {
+	const fault = "{at_s: 10, action: pause, target: {tier: edge}, for_s: 1, repeat: {every_s: 5, count: 9}}"
+	s := parseText(t, minimalFile+"faults: ["+fault+"]")
+	first, second := s.ListRepetitions(0, "edge-1-1"), s.ListRepetitions(0, "edge-1-2")
+	if first[0] == second[0] || !reflect.DeepEqual(first, s.ListRepetitions(0, "edge-1-1")) {
+		t.Errorf("series are %v and %v, expected reproducible ones that differ", first, second)
+	}
+	for _, series := range [][]time.Duration{first, second} {
+		isInFirstPeriod := series[0] >= Seconds(10) && series[0] < Seconds(15)
+		if len(series) != 4 || !isInFirstPeriod || (series[3]-series[0]).Round(time.Millisecond) != Seconds(15) {
+			t.Errorf("series is %v, expected 4 instants 5 s apart, starting between 10 and 15 s", series)
+		}
+	}
+}
+
 func TestErrorsNameFileKeyAndCause(t *testing.T) {
+	const kill = "faults: [{at_s: 1, action: kill, target: "
+	const pause = "faults: [{at_s: 1, action: pause, target: {tier: edge}, for_s: 2, "
 	for suffix, expected := range map[string]string{
 		"viewers: {accept_lower: 1}":             "line 9: viewers.accept_lower: unknown key",
 		"name: again":                            "line 9: name: duplicate key",
@@ -90,6 +108,15 @@ func TestErrorsNameFileKeyAndCause(t *testing.T) {
 		"expect: {reach: [{from_s: 0, to_s: 1, channel: other}]}":                     `"other" is not a named channel`,
 		"expect: {goodput: [{from_s: 0, to_s: 1, channel: star}]}":                    "channel: applies only to reach",
 		"viewers: {players: {hls_low_latency: 1}}":                                    "needs topology.tls.http2",
+
+		"expect: {site_bits_ratio_max: 1}":                      "expect.site_bits_ratio_max: needs topology.site_mbps",
+		kill + "{tier: central, hall: a}}]":                     "target.hall: needs topology.halls",
+		kill + "{tier: edge, hall: a}}]":                        `target.hall: does not apply to tier "edge"`,
+		kill + "{tier: edge}, may_lower: 2}]":                   "faults[0].may_lower: expected",
+		kill + "{tier: edge}, repeat: {every_s: 1, count: 2}}]": `repeat: does not apply to action "kill"`,
+		pause + "repeat: {every_s: 1, count: 2}}]":              "repeat.every_s: 1 is below for_s (2)",
+		pause + "repeat: {every_s: 3, count: 0}}]":              "repeat.count: 0 is outside",
+		pause + "repeat: {count: 2}}]":                          "repeat.every_s: required key is missing",
 	} {
 		_, err := Parse("test.yaml", []byte(minimalFile+suffix))
 		if err == nil || !strings.HasPrefix(err.Error(), "test.yaml: ") || !strings.Contains(err.Error(), expected) {

@@ -5,7 +5,11 @@
 // Rates in a file are nominal; the methods in scale.go apply byte_divisor.
 package scenario
 
-import "time"
+import (
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/topology"
+)
 
 // Scenario is one scenario file. Parse fills in defaults and validates it.
 type Scenario struct {
@@ -38,13 +42,24 @@ type Topology struct {
 	// TLS is nil when clients use plaintext.
 	TLS *TLS `yaml:"tls,flow,omitempty"`
 	// SiteMbps limits what the directory, origins and central relays together send to all others; 0 is no limit.
-	SiteMbps  float64   `yaml:"site_mbps,omitempty"`
+	SiteMbps float64 `yaml:"site_mbps,omitempty"`
+	// Halls puts the central relays and directory replicas into the origins' halls; see GetHall.
+	Halls     bool      `yaml:"halls,omitempty"`
 	Edges     Edges     `yaml:"edges" required:"true"`
 	Central   Central   `yaml:"central,omitempty"`
 	Origins   Origins   `yaml:"origins" required:"true"`
 	Directory Directory `yaml:"directory"`
 	// Cloud is nil when no node can be rented.
 	Cloud *Cloud `yaml:"cloud,omitempty"`
+}
+
+// GetHall returns the hall of the central relay or directory replica with the given index, counted from 0.
+// It is empty without Halls.
+func (t Topology) GetHall(index int) string {
+	if !t.Halls {
+		return ""
+	}
+	return topology.Halls[index%len(topology.Halls)]
 }
 
 // TLS describes the relays' certificate.

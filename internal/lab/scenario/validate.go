@@ -287,5 +287,9 @@ func (v *validator) checkExpect() {
 		_, isKnown := isMinimumByDefault[limit.Metric]
 		v.require(isKnown, "expect."+limit.Key, "unknown key; expected goodput, reach, or one of %s, with an optional _min or _max suffix", strings.Join(slices.Sorted(maps.Keys(isMinimumByDefault)), ", "))
 		v.require(limit.Value >= 0, "expect."+limit.Key, "%g must not be negative", limit.Value)
+		if limit.Metric == "site_bits_ratio" {
+			_, hasWindow := v.GetSiteWindow()
+			v.require(hasWindow, "expect."+limit.Key, "needs topology.site_mbps and a window in expect.reach")
+		}
 	}
 }

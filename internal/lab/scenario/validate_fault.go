@@ -3,6 +3,8 @@ package scenario
 import (
 	"fmt"
 	"slices"
+
+	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 var targetTiers = []Tier{TierEdge, TierCentral, TierCloud, TierRelay, TierOrigin, TierDirectory, TierBroadcaster, TierViewer}
@@ -52,7 +54,11 @@ func (v *validator) checkTarget(key string, target Target) {
 	v.require(target.Region == "" || v.FindRegion(target.Region) >= 0, key+".region", "%q is not in topology.edges.per_region", target.Region)
 	v.require(target.Channel == "" || v.FindChannel(target.Channel) >= 0, key+".channel", "%q is not a named channel", target.Channel)
 	if target.Hall != "" {
-		checkChoice(v, key+".hall", target.Hall, "a", "b")
+		checkChoice(v, key+".hall", target.Hall, topology.Halls[:]...)
+		canHaveHall := target.Tier.IsInSite() || target.Tier == TierRelay
+		v.require(canHaveHall, key+".hall", "does not apply to tier %q", target.Tier)
+		hasHall := target.Tier == TierOrigin || v.Topology.Halls
+		v.require(!canHaveHall || hasHall, key+".hall", "needs topology.halls for tier %q", target.Tier)
 	}
 	if target.Select != "" {
 		checkChoice(v, key+".select", target.Select, SelectMostViewers, SelectMostBroadcasters, SelectMostSubscribers, SelectLeader, SelectRandom)
@@ -97,8 +103,12 @@ func (v *validator) checkFaultOptions(key string, fault Fault) {
 	}
 	v.require(fault.Disk == DiskOld || fault.SnapshotAtS == 0, key+".snapshot_at_s", "applies only with disk: old")
 	v.checkRange(key+".snapshot_at_s", fault.SnapshotAtS, 0, max(0, fault.AtS))
-	if isApplicable("for_s", fault.ForS != 0, ActionPause, ActionPartition, ActionThrottle, ActionCPULimit, ActionFlood) {
+	timedActions := []Action{ActionPause, ActionPartition, ActionThrottle, ActionCPULimit, ActionFlood}
+	if isApplicable("for_s", fault.ForS != 0, timedActions...) {
 		v.checkRange(key+".for_s", fault.ForS, 0.001, MaxDurationS)
+	}
+	if isApplicable("repeat", fault.Repeat != nil, timedActions...) && fault.Repeat != nil {
+		v.checkRepeat(key+".repeat", fault)
 	}
 	isApplicable("from", len(fault.From) > 0, ActionPartition)
 	isApplicable("direction", fault.Direction != "", ActionPartition, ActionThrottle)

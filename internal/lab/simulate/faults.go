@@ -155,15 +155,35 @@ func (i *injector) fireFault(ctx context.Context, faultIndex int, resolutions []
 	var group sync.WaitGroup
 	for _, target := range own.targets {
 		if node := i.cluster.FindNode(target.ID); node != nil {
-			group.Go(func() { i.applyFault(ctx, faultIndex, i.getNodeFaults(node), observed) })
+			group.Go(func() {
+				i.repeatFault(ctx, faultIndex, node.ID, func(event verify.FaultEvent) {
+					i.applyFault(ctx, event, i.getNodeFaults(node), observed)
+				})
+			})
 		}
 	}
 	group.Wait()
 }
 
-func (i *injector) applyFault(ctx context.Context, faultIndex int, node *nodeFaults, observed observation) {
+// repeatFault calls apply with a new event for each firing of a fault on one target. A fault without repeat fires now.
+func (i *injector) repeatFault(ctx context.Context, faultIndex int, targetName string, apply func(verify.FaultEvent)) {
+	event := verify.FaultEvent{FaultIndex: faultIndex, Node: targetName}
+	if i.scenario.Faults[faultIndex].Repeat == nil {
+		apply(event)
+		return
+	}
+	for index, instant := range i.scenario.ListRepetitions(faultIndex, targetName) {
+		if !i.clock.waitUntil(ctx, instant) {
+			return
+		}
+		event.RepetitionIndex = index
+		apply(event)
+	}
+}
+
+func (i *injector) applyFault(ctx context.Context, event verify.FaultEvent, node *nodeFaults, observed observation) {
+	faultIndex := event.FaultIndex
 	fault := i.scenario.Faults[faultIndex]
-	event := verify.FaultEvent{FaultIndex: faultIndex, Node: node.ID}
 	if node.GetState() == cluster.StateRemoved {
 		event.Start, event.Skipped = i.clock.getElapsed(), true
 		i.addEvent(event, nil)
@@ -179,7 +199,11 @@ func (i *injector) applyFault(ctx context.Context, faultIndex int, node *nodeFau
 		i.holdFault(ctx, &event)
 		resume()
 	case scenario.ActionPartition, scenario.ActionThrottle:
-		if err = i.setLinkFault(node, faultIndex, &linkFault{fault, observed.Nodes}); err == nil {
+		knownNodes := observed.Nodes
+		if fault.Repeat != nil { // this host may have started cloud relays since the observation
+			knownNodes = slices.Concat(knownNodes, i.listNodeStates())
+		}
+		if err = i.setLinkFault(node, faultIndex, &linkFault{fault, knownNodes}); err == nil {
 			i.holdFault(ctx, &event)
 		}
 		err = errors.Join(err, i.setLinkFault(node, faultIndex, nil))

@@ -104,13 +104,14 @@ func (i *injector) runSiteFault(ctx context.Context, faultIndex int) {
 	} else {
 		fault.Direction = scenario.DirectionOutbound
 	}
-	event := verify.FaultEvent{FaultIndex: faultIndex, Node: string(scenario.TierSite)}
-	i.logger.Info("fault", "index", faultIndex, "action", fault.Action, "node", event.Node)
-	err := i.setSiteFault(faultIndex, &linkFault{Fault: fault})
-	if err == nil {
-		i.holdFault(ctx, &event)
-	}
-	i.addEvent(event, errors.Join(err, i.setSiteFault(faultIndex, nil)))
+	i.repeatFault(ctx, faultIndex, string(scenario.TierSite), func(event verify.FaultEvent) {
+		i.logger.Info("fault", "index", faultIndex, "action", fault.Action, "node", event.Node)
+		err := i.setSiteFault(faultIndex, &linkFault{Fault: fault})
+		if err == nil {
+			i.holdFault(ctx, &event)
+		}
+		i.addEvent(event, errors.Join(err, i.setSiteFault(faultIndex, nil)))
+	})
 }
 
 // setSiteFault adds a fault to the site's link, or removes it if fault is nil.

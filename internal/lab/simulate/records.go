@@ -1,6 +1,7 @@
 package simulate
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -57,6 +58,31 @@ func (r *run) recordNodes() {
 		}
 		r.record.Ledger = append(r.record.Ledger, instance)
 	}
+}
+
+// measureSiteBytes records the numerator of site_bits_ratio, if this host has the site. It returns at the window's end.
+func (r *run) measureSiteBytes(ctx context.Context) error {
+	window, hasWindow := r.Scenario.GetSiteWindow()
+	if !hasWindow || r.cluster.Site == nil {
+		return nil
+	}
+	var totals []uint64
+	for _, second := range []float64{window.FromS, window.ToS} {
+		// A window may end with the load, which also ends ctx.
+		r.clock.waitUntil(ctx, scenario.Seconds(second))
+		if r.clock.getElapsed() < scenario.Seconds(second) {
+			return nil
+		}
+		_, outbound, err := r.cluster.Site.ReadCounters()
+		if err != nil {
+			return fmt.Errorf("read the counters of the site's link: %w", err)
+		}
+		totals = append(totals, outbound.Bytes)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.record.SiteBytes = int64(totals[1] - totals[0])
+	return nil
 }
 
 type linkCounters struct{ inbound, outbound network.Counters }

@@ -49,17 +49,18 @@ type hole struct {
 	Cause missCause
 }
 
-// anomaly stands for Count viewers that had the same holes and drops, and that
+// anomaly stands for Count viewers that had the same holes, falls and drops, and that
 // the same faults can touch. History is that of the first of them.
 type anomaly struct {
 	History              history
 	Admission, Departure time.Duration
 	Holes                []hole
+	Falls                []fall
 	Count                int64
 }
 
-// saveAnomaly keeps the finished viewer's detail if it may have missed a segment
-// or was dropped.
+// saveAnomaly keeps the finished viewer's detail if it may have missed a segment,
+// resumed at a lower rendition or was dropped.
 func (v *Viewer) saveAnomaly(departure time.Duration) {
 	admission := v.history.Attachments[0].Span.From
 	// The segments owed to the viewer are those captured in this interval.
@@ -71,10 +72,11 @@ func (v *Viewer) saveAnomaly(departure time.Duration) {
 	} else if v.lastOnTimeCapture+SegmentDuration <= owed.To || v.mayHaveMissedTakeover(departure) {
 		v.addHole(v.lastOnTime+1, math.MaxUint64)
 	}
-	if len(v.holes) == 0 && len(v.history.Drops) == 0 {
+	if len(v.holes) == 0 && len(v.history.Drops) == 0 && len(v.rendition.falls) == 0 {
 		return
 	}
 	entry := &anomaly{History: v.history, Admission: admission, Departure: departure, Holes: v.holes, Count: 1}
+	entry.Falls = v.rendition.falls
 	key := v.makeAnomalyKey(entry, owed)
 	if existing := v.shard.anomalies[key]; existing != nil {
 		existing.Count++
@@ -89,6 +91,9 @@ func (v *Viewer) saveAnomaly(departure time.Duration) {
 // hasCertainMiss reports whether the viewer has a missed_segment violation whatever
 // the other records say: a hole below an on-time segment, and no fault to excuse it.
 func (v *Viewer) hasCertainMiss(owed interval) bool {
+	if len(v.rendition.falls) > 0 {
+		return false
+	}
 	s := v.shard.recorder.scenario
 	for index, fault := range s.Faults {
 		if fault.GetMaxMissed(v.history.Player) > 0 || fault.MayShed || s.ResolveTarget(index).Tier == scenario.TierBroadcaster {
@@ -138,6 +143,9 @@ func (v *Viewer) makeAnomalyKey(entry *anomaly, owed interval) string {
 			key = fmt.Appendf(key, " departed %d", entry.Departure)
 		}
 	}
+	if len(entry.Falls) > 0 {
+		return string(fmt.Appendf(key, " %v %v %v", entry.Falls, entry.History.Attachments, entry.History.Dependencies))
+	}
 	s := v.shard.recorder.scenario
 	for index, fault := range s.Faults {
 		if (fault.GetMaxMissed(v.history.Player) > 0 || fault.MayShed) && s.ResolveTarget(index).Tier.IsRelay() {
@@ -185,6 +193,9 @@ func (v *Viewer) countWithoutAllowance(owed interval) {
 			return v.history.newExample("missed %d segments before this departure, from %s on (%s); %s",
 				missedCount, formatSequence(v.holes[0].Range.First), v.holes[0].Cause, reason)
 		})
+	}
+	for _, entry := range v.rendition.falls {
+		v.shard.tally.Findings.addFall(&v.history, entry, entry.ResumedAt, 1)
 	}
 	for _, entry := range v.history.Drops {
 		v.addViolation(SessionDropped, entry.Span.From, "%s by %s; %s", entry.Cause, entry.Relay, reason)

@@ -15,9 +15,11 @@ type miss struct {
 	cause      missCause
 }
 
-// checkViewers counts session_dropped and missed_segment for the saved viewers.
+// checkViewers counts forced_downgrade, session_dropped and missed_segment for the saved viewers.
 func (r *run) checkViewers(details *Details) {
+	lowering := r.listLoweringFaults()
 	for _, viewer := range r.clients.Anomalies {
+		r.checkFalls(viewer, lowering, details)
 		contacts := r.listContacts(&viewer.History)
 		// excused holds the capture times that the viewer is not owed, because its
 		// session had legitimately ended.
@@ -101,7 +103,7 @@ func applyAllowances(misses []miss, contacts []contact, player scenario.Player) 
 	chargedCounts := map[int]int{}
 	for _, entry := range misses {
 		index := slices.IndexFunc(contacts, func(c contact) bool {
-			return chargedCounts[c.faultIndex] < c.fault.GetMaxMissed(player) && c.getAllowanceWindow().contains(entry.capturedAt)
+			return chargedCounts[c.faultIndex] < c.getMaxMissed(player) && c.getAllowanceWindow().contains(entry.capturedAt)
 		})
 		if index < 0 {
 			excess = append(excess, entry)

@@ -35,8 +35,8 @@ type history struct {
 }
 
 type clientFault struct {
-	Index int
-	At    time.Duration
+	Index, RepetitionIndex int
+	At                     time.Duration
 }
 
 type dropCause uint8
@@ -126,10 +126,11 @@ func (c *client) RecordDeclinedHandoff() {
 
 // MarkTargeted records that the fault with the given index in the scenario hits
 // this client now. For a takeover, mark the first broadcaster only.
-func (c *client) MarkTargeted(now time.Duration, faultIndex int) {
+// repetitionIndex counts the firings of a fault with repeat, from 0.
+func (c *client) MarkTargeted(now time.Duration, faultIndex, repetitionIndex int) {
 	if c.lockIfRunning() {
 		defer c.unlock()
-		c.history.Faults = append(c.history.Faults, clientFault{faultIndex, now})
+		c.history.Faults = append(c.history.Faults, clientFault{faultIndex, repetitionIndex, now})
 		c.shard.tally.markClientFault(faultIndex, now)
 	}
 }

@@ -59,7 +59,7 @@ func (r *run) addFaultEvent(event FaultEvent) {
 	switch {
 	case event.Error != "":
 		r.addProblem("faults[%d] (%s at %g s) failed: %s", event.FaultIndex, fault.Action, fault.AtS, event.Error)
-	case event.Skipped && fault.Target.SameAs != "", lacksNode && hasHitClients:
+	case event.Skipped && (fault.Target.SameAs != "" || fault.Repeat != nil), lacksNode && hasHitClients:
 	case lacksNode:
 		r.addProblem("faults[%d] (%s at %g s) had no target: %q is skipped or not a node", event.FaultIndex, fault.Action, fault.AtS, event.Node)
 	default:
@@ -79,6 +79,16 @@ type contact struct {
 	// releasedAt is when the fault stopped affecting the client: the end of span,
 	// or earlier if the client left the target relay.
 	releasedAt time.Duration
+	// isRepetition is true for every firing of a fault with repeat but the first.
+	isRepetition bool
+}
+
+// getMaxMissed returns the number of segments that the contact allows a viewer with the given player to miss.
+func (c contact) getMaxMissed(player scenario.Player) int {
+	if c.isRepetition {
+		return 0
+	}
+	return c.fault.GetMaxMissed(player)
 }
 
 // getAllowanceWindow returns the capture times that the fault's allowance covers.
@@ -92,22 +102,26 @@ func (r *run) listOwnContacts(h *history) []contact {
 	for _, entry := range h.Faults {
 		fault := &r.scenario.Faults[entry.Index]
 		end := entry.At + getNominalLength(*fault)
-		contacts = append(contacts, contact{entry.Index, fault, interval{entry.At, end}, end})
+		contacts = append(contacts, contact{entry.Index, fault, interval{entry.At, end}, end, entry.RepetitionIndex > 0})
 	}
 	return contacts
 }
 
 // listContacts returns the faults that touch a client: those that target it, a
 // relay that it is attached to, an origin or broadcaster of its stream, or the site.
-func (r *run) listContacts(h *history) []contact {
+func (r *run) listContacts(h *history) []contact { return r.listContactsAmong(h, r.faults) }
+
+// listContactsAmong is listContacts with nodeFaults as the faults on nodes.
+func (r *run) listContactsAmong(h *history, nodeFaults []nodeFault) []contact {
 	contacts := r.listOwnContacts(h)
 	if !h.Name.IsBroadcaster {
 		for _, record := range r.broadcasters[h.Name.Stream] {
 			contacts = append(contacts, r.listOwnContacts(&record.History)...)
 		}
 	}
-	for _, entry := range r.faults {
-		touched := contact{entry.event.FaultIndex, entry.fault, entry.span, entry.span.To}
+	for _, entry := range nodeFaults {
+		event := entry.event
+		touched := contact{event.FaultIndex, entry.fault, entry.span, entry.span.To, event.RepetitionIndex > 0}
 		if entry.node.Tier == scenario.TierSite || r.isOriginOf(entry.node, h.Name.Stream) {
 			contacts = append(contacts, touched)
 		}

@@ -46,9 +46,10 @@ type LimitResult struct {
 // Details describes the run and its measurement. It decides nothing by itself.
 type Details struct {
 	Counters
-	// AllowedMisses and AllowedSheds were permitted by max_missed and may_shed.
+	// AllowedMisses, AllowedSheds and AllowedFalls were permitted by max_missed, may_shed and may_lower.
 	AllowedMisses       int64 `json:"allowed_misses"`
 	AllowedSheds        int64 `json:"allowed_sheds"`
+	AllowedFalls        int64 `json:"allowed_falls"`
 	BroadcasterSessions int   `json:"broadcaster_sessions"`
 	SegmentsCaptured    int64 `json:"segments_captured"`
 	SegmentsAcked       int64 `json:"segments_acked"`
@@ -174,6 +175,9 @@ func (r *run) checkCompleteness(timeline Timeline) {
 		r.addProblem("origin_reads_per_segment has a limit, but no origin reported a read")
 	}
 	for _, limit := range r.scenario.Expect.ListLimits() {
+		if limit.Metric == "site_bits_ratio" && r.countSiteBytes() == 0 {
+			r.addProblem("site_bits_ratio has a limit, but no host measured the link of site_mbps")
+		}
 		player, delays := "parts", &r.clients.PartDelay
 		if strings.HasPrefix(limit.Metric, "hls_") {
 			player, delays = "hls_low_latency", &r.clients.HLSPartDelay

@@ -39,6 +39,7 @@ type Metrics struct {
 	GroupFairness         float64   `json:"group_fairness"`
 	EarlyHandoffShare     float64   `json:"early_handoff_share"`
 	OriginReadsPerSegment int       `json:"origin_reads_per_segment"`
+	SiteBitsRatio         float64   `json:"site_bits_ratio"`
 	CloudNodeS            float64   `json:"cloud_node_s"`
 	CloudNodesAtEnd       int       `json:"cloud_nodes_at_end"`
 	PeakViewers           int64     `json:"peak_viewers"`
@@ -71,6 +72,7 @@ func (m Metrics) ListScalars() []Scalar {
 		{"group_fairness", m.GroupFairness},
 		{"early_handoff_share", m.EarlyHandoffShare},
 		{"origin_reads_per_segment", float64(m.OriginReadsPerSegment)},
+		{"site_bits_ratio", m.SiteBitsRatio},
 		{"cloud_node_s", m.CloudNodeS},
 		{"cloud_nodes_at_end", float64(m.CloudNodesAtEnd)},
 		{"peak_viewers", float64(m.PeakViewers)},
@@ -96,6 +98,7 @@ func (r *run) computeMetrics(details *Details) Metrics {
 		FullLadderShareAtEnd:  r.computeFullLadderShare(),
 		GroupFairness:         r.computeFairness(),
 		OriginReadsPerSegment: r.countOriginReads(),
+		SiteBitsRatio:         r.computeSiteBitsRatio(),
 		PeakBroadcasters:      slices.Max(r.countSendingBroadcasters()),
 	}
 	metrics.Goodput, metrics.Reach = r.computeWindows()
@@ -157,6 +160,23 @@ func (r *run) computeWindows() (goodput, reach []float64) {
 		goodput = append(goodput, min(viewerShare, computeRatio(kilobits, ceiling*s.GetMeanKbps())))
 	}
 	return goodput, reach
+}
+
+func (r *run) countSiteBytes() (byteCount int64) {
+	for _, host := range r.hosts {
+		byteCount += host.SiteBytes
+	}
+	return byteCount
+}
+
+// computeSiteBitsRatio returns 0 for a scenario without the metric's window.
+func (r *run) computeSiteBitsRatio() float64 {
+	s := r.scenario
+	payloadSize := int64(0)
+	for rendition, count := range *growToIndex(&r.clients.Windows, len(s.Expect.Goodput)+len(s.Expect.Reach)) {
+		payloadSize += count * int64(s.GetSegmentBytes(rendition))
+	}
+	return float64(r.countSiteBytes()) / float64(max(1, payloadSize))
 }
 
 // computeFairness compares each group's prompt admissions with those that it would

@@ -64,7 +64,13 @@ func TestMetricsOfAKnownRun(t *testing.T) {
 
 func TestEveryScalarMetricAcceptsALimit(t *testing.T) {
 	for _, metric := range (Metrics{}).ListScalars() {
-		f := newFixture(t, "expect: {"+metric.Name+"_min: 1000}")
+		f := newFixture(t, "")
+		f.scenario.Topology.SiteMbps = 100
+		f.scenario.Expect = scenario.Expect{
+			Reach: []scenario.Window{{ToS: 1}}, Limits: map[string]float64{metric.Name + "_min": 1000},
+		}
+		requireNoError(t, f.scenario.Validate())
+		f.scenario.Expect.Reach = nil
 		if results := checkLimits(f.scenario.Expect, Metrics{}); len(results) != 1 || results[0].Passed {
 			t.Errorf("%s: got %+v, expected one failed limit", metric.Name, results)
 		}

@@ -19,9 +19,10 @@ type Recorder struct {
 	scenario    *scenario.Scenario
 	workerIndex int
 	duration    time.Duration
-	// windows holds the goodput windows, then the reach windows.
-	windows []metricWindow
-	shards  [shardCount]shard
+	// windows holds the goodput windows, the reach windows, then that of site_bits_ratio.
+	windows     []metricWindow
+	hasMayLower bool
+	shards      [shardCount]shard
 }
 
 // metricWindow selects the on-time segments of a goodput or reach figure.
@@ -54,8 +55,12 @@ type finisher interface{ Finish(now time.Duration) }
 // NewRecorder returns the recorder of the worker with the given index. Indexes
 // count from 0 over all hosts, up to Manifest.WorkerCount.
 func NewRecorder(s *scenario.Scenario, workerIndex int) *Recorder {
-	recorder := &Recorder{scenario: s, workerIndex: workerIndex, duration: s.Duration()}
-	for _, window := range slices.Concat(s.Expect.Goodput, s.Expect.Reach) {
+	recorder := &Recorder{scenario: s, workerIndex: workerIndex, duration: s.Duration(), hasMayLower: hasMayLower(s)}
+	windows := slices.Concat(s.Expect.Goodput, s.Expect.Reach)
+	if window, found := s.GetSiteWindow(); found {
+		windows = append(windows, window)
+	}
+	for _, window := range windows {
 		span := interval{scenario.Seconds(window.FromS), scenario.Seconds(window.ToS) - 1}
 		recorder.windows = append(recorder.windows, metricWindow{span, window.Channel})
 	}

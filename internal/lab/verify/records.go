@@ -32,6 +32,8 @@ type HostRecord struct {
 	Ledger []Instance   `json:"ledger"`
 	// OriginReads may hold several samples per origin, such as one before a kill.
 	OriginReads []OriginReads `json:"origin_reads"`
+	// SiteBytes is what the link of site_mbps carried in scenario.Scenario.GetSiteWindow, with headers.
+	SiteBytes int64 `json:"site_bytes,omitempty"`
 	// StreamShards optionally gives the shard of streams that have no ReadBackResult.
 	// An origin fault's allowance does not apply to a stream whose shard is unknown.
 	StreamShards map[string]int `json:"stream_shards,omitempty"`
@@ -47,7 +49,7 @@ type Node struct {
 	Name   string        `json:"name"`
 	Tier   scenario.Tier `json:"tier"`
 	Region string        `json:"region,omitempty"`
-	// Hall ("a" or "b") and Shard are set for origins.
+	// Hall ("a" or "b") is set for origins, and by topology.halls. Shard is set for origins.
 	Hall  string `json:"hall,omitempty"`
 	Shard int    `json:"shard,omitempty"`
 	// Addresses lists every host:port under which clients may record this relay.
@@ -63,6 +65,8 @@ type FaultEvent struct {
 	FaultIndex int `json:"fault_index"`
 	// Node is the name of the resolved target.
 	Node string `json:"node"`
+	// RepetitionIndex counts the firings of a fault with repeat on this node, from 0.
+	RepetitionIndex int `json:"repetition_index,omitempty"`
 	// Start is taken just after the fault is in effect.
 	Start time.Duration `json:"start_ns"`
 	// End is taken just before the fault is lifted: the restart, the SIGCONT, the

@@ -49,3 +49,19 @@ func TestEarlyHandoffShareCountsNativeHandoffsSoonAfterAnAccept(t *testing.T) {
 		t.Errorf("early_handoff_share is %g, expected 0.5", share)
 	}
 }
+
+func TestSiteBitsRatioDividesByAllOnTimePayload(t *testing.T) {
+	const payloadSize = 20 * 200_000
+	for siteBytes, isPassExpected := range map[int64]bool{0: false, payloadSize / 4: true, payloadSize / 2: false} {
+		f := newFixture(t, "")
+		f.scenario.Topology.SiteMbps, f.host.SiteBytes = 100, siteBytes
+		f.scenario.Channels = append(f.scenario.Channels, scenario.Channel{Name: "other", Viewers: scenario.Curve{{0, 0}}})
+		f.scenario.Expect.Reach = []scenario.Window{{FromS: 20, ToS: 40, Channel: "other"}}
+		f.scenario.Expect.Limits = map[string]float64{"site_bits_ratio_max": 0.3}
+		f.recorder = NewRecorder(f.scenario, 0)
+		report := f.judgeRun()
+		if ratio := report.Metrics.SiteBitsRatio; ratio != float64(siteBytes)/payloadSize || report.Passed != isPassExpected {
+			t.Errorf("%d bytes gave a ratio of %g, passed %v and %q", siteBytes, ratio, report.Passed, report.Problems)
+		}
+	}
+}

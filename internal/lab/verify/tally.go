@@ -18,8 +18,7 @@ type tally struct {
 
 	// Latencies of viewers that are not exempt, in milliseconds.
 	JoinAnswer, Wait, FirstSegment, Delivery, PartDelay, HLSPartDelay, FirstPart histogram
-	// Windows holds the goodput windows of the scenario, then its reach windows.
-	// Each counts on-time segments by rendition.
+	// Windows counts on-time segments by rendition, for each of Recorder.windows.
 	Windows [][]int64
 	Seconds []secondTally
 

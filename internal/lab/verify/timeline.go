@@ -168,11 +168,12 @@ func (r *run) listFaultMarks() []FaultMark {
 		for _, entry := range r.faults {
 			if entry.event.FaultIndex == index {
 				mark.Targets = append(mark.Targets, entry.node.Name)
-				span = interval{min(span.From, entry.span.From), max(span.To, entry.span.To)}
+				span = span.unite(entry.span)
 			}
 		}
 		if mark.Targets != nil {
 			slices.Sort(mark.Targets)
+			mark.Targets = slices.Compact(mark.Targets)
 			mark.StartS, mark.EndS = span.From.Seconds(), min(span.To, r.scenario.Duration()).Seconds()
 			marks = append(marks, mark)
 		}

@@ -98,3 +98,8 @@ type interval struct{ From, To time.Duration }
 func (i interval) contains(instant time.Duration) bool { return i.From <= instant && instant <= i.To }
 
 func (i interval) overlaps(other interval) bool { return i.From <= other.To && other.From <= i.To }
+
+// unite returns the shortest interval that contains both.
+func (i interval) unite(other interval) interval {
+	return interval{min(i.From, other.From), max(i.To, other.To)}
+}

@@ -40,10 +40,9 @@ type Viewer struct {
 	groups                             [2]int
 	isExempt, isAnswered, isServed     bool
 	acceptsLower, hasCursor, hasOnTime bool
-	// requestedRendition is what the viewer asked for; minRendition is the lowest
-	// that the running session may receive.
-	requestedRendition, minRendition int
-	omittedRenditions                int // see RecordLadder
+	requestedRendition                 int
+	rendition                          renditionState
+	omittedRenditions                  int // see RecordLadder
 	// cursor is the highest sequence received or marked as a gap.
 	cursor uint64
 	// lastOnTime is the highest on-time sequence, captured at lastOnTimeCapture.
@@ -106,12 +105,7 @@ func (v *Viewer) RecordAccept(now time.Duration, relay string, rendition int) {
 		return
 	}
 	defer v.unlock()
-	if !v.history.isAdmitted() || v.history.isDropped() {
-		v.minRendition = rendition
-		if !v.acceptsLower {
-			v.minRendition = max(rendition, min(v.requestedRendition, len(v.shard.recorder.scenario.Renditions)-1-v.omittedRenditions))
-		}
-	}
+	v.recordAcceptedRendition(now, rendition)
 	if !v.history.Player.IsHLS() {
 		v.countNativeAccept(now)
 	}
@@ -209,10 +203,7 @@ func (v *Viewer) RecordSegment(now time.Duration, segment Segment) {
 	if !isNew {
 		return
 	}
-	if segment.Rendition < v.minRendition {
-		v.addViolation(ForcedDowngrade, now, "segment %s has rendition %d; the session had %d", formatSequence(segment.Sequence), segment.Rendition, v.minRendition)
-	}
-	v.minRendition = segment.Rendition
+	v.checkRendition(now, segment)
 	v.completeParts(now, segment)
 	v.recordSighting(segment)
 	v.recordDelivery(now, segment.CapturedAt+SegmentDuration)

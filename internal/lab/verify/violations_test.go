@@ -109,7 +109,7 @@ func TestMissedSegments(t *testing.T) {
 		{"beyond max_missed", edgeFault + ", max_missed: 3", withFault("edge-0", 21, 23, 5), counts{MissedSegment: 2}},
 		{"relay of a stock encoder", edgeFault + ", max_missed: 3", func(f *fixture) {
 			f.startBroadcast(1, 0, 59, nil)
-			f.recorder.NewBroadcaster(0, 2, "other").MarkTargeted(toDuration(21), 0)
+			f.recorder.NewBroadcaster(0, 2, "other").MarkTargeted(toDuration(21), 0, 0)
 			withFault("edge-0", 21, 23, 5)(f)
 		}, counts{MissedSegment: 2}},
 		{"other relay", edgeFault + ", max_missed: 3", withFault("edge-1", 21, 23, 3), counts{MissedSegment: 3}},
@@ -120,12 +120,12 @@ func TestMissedSegments(t *testing.T) {
 		{"only the targeted viewer is allowed", "action: pause, target: {tier: viewer}, for_s: 2, max_missed: 3", func(f *fixture) {
 			f.watchWithGap(ViewerInfo{}, 1)
 			f.watchWithEdit(ViewerInfo{}, 2, func(v *Viewer) {
-				v.MarkTargeted(toDuration(21), 0)
+				v.MarkTargeted(toDuration(21), 0, 0)
 				v.RecordGap(toDuration(23), makeSequence(1, 20), makeSequence(1, 21))
 			})
 		}, counts{MissedSegment: 1}},
 		{"paused broadcaster offers nothing", "action: pause, target: {tier: broadcaster}, for_s: 2", func(f *fixture) {
-			f.startBroadcast(1, 0, 59, nil).MarkTargeted(toDuration(21), 0)
+			f.startBroadcast(1, 0, 59, nil).MarkTargeted(toDuration(21), 0, 0)
 			f.watchWithGap(ViewerInfo{}, 10)
 		}, counts{MissedSegment: 1}},
 	})
@@ -135,7 +135,7 @@ func TestTakeover(t *testing.T) {
 	const takeover = "action: takeover, target: {tier: broadcaster, channel: star}, max_missed: 3"
 	startBoth := func(f *fixture, firstCount int) {
 		first := f.startBroadcast(1, 0, firstCount, nil)
-		first.MarkTargeted(toDuration(21), 0)
+		first.MarkTargeted(toDuration(21), 0, 0)
 		first.RecordEnd(toDuration(22), true)
 		f.startBroadcast(2, 21.5, 37, nil)
 	}

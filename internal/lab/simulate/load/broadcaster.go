@@ -184,7 +184,7 @@ func (s *broadcastSession) isAttached() bool {
 // startFault applies a fault that has just fired. ctx is the worker's.
 func (s *broadcastSession) startFault(ctx context.Context, fault *activeFault) {
 	now := s.worker.getNow()
-	s.record.MarkTargeted(now, fault.index)
+	s.record.MarkTargeted(now, fault.index, fault.repetitionIndex)
 	switch fault.Action {
 	case scenario.ActionKill:
 		s.record.Finish(now)

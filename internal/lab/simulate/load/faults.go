@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/lab/scenario"
@@ -12,7 +13,7 @@ import (
 // activeFault is a fault on clients that has fired.
 type activeFault struct {
 	*scenario.Fault
-	index int
+	index, repetitionIndex int
 	// end is the end of a pause, partition or throttle, or the restart after a kill.
 	end time.Duration
 	// edgeRegions maps each edge's IP:PORT to its region. region is the client's.
@@ -93,16 +94,38 @@ func (w *worker) runFaults(ctx context.Context) {
 		} else {
 			resolved[index] = w.selectTargets(index)
 		}
-		fault.end = w.getNow() + scenario.Seconds(fault.ForS)
-		if fault.RestartAfterS != nil {
-			fault.end += scenario.Seconds(*fault.RestartAfterS)
+		if fault.Repeat == nil {
+			w.fireFault(ctx, fault, resolved[index])
+			continue
 		}
-		w.fireFault(ctx, fault, resolved[index])
+		for _, id := range resolved[index].broadcasterIDs {
+			w.repeatFault(ctx, fault, w.plan.Broadcasters[id].Name, targets{broadcasterIDs: []int{id}})
+		}
+		for _, target := range resolved[index].viewers {
+			w.repeatFault(ctx, fault, strconv.FormatInt(target.planned.ID, 10), targets{viewers: []*viewer{target}})
+		}
 	}
+}
+
+// repeatFault starts the series of a fault with repeat on one target.
+func (w *worker) repeatFault(ctx context.Context, fault activeFault, targetName string, target targets) {
+	w.group.Go(func() {
+		for index, instant := range w.scenario.ListRepetitions(fault.index, targetName) {
+			if !w.waitUntil(ctx, instant) {
+				return
+			}
+			fault.repetitionIndex = index
+			w.fireFault(ctx, fault, target)
+		}
+	})
 }
 
 // fireFault applies a copy of fault to each target, and lifts it at its end.
 func (w *worker) fireFault(ctx context.Context, fault activeFault, selected targets) {
+	fault.end = w.getNow() + scenario.Seconds(fault.ForS)
+	if fault.RestartAfterS != nil {
+		fault.end += scenario.Seconds(*fault.RestartAfterS)
+	}
 	var lifts []func()
 	for _, id := range selected.broadcasterIDs {
 		w.mutex.Lock()

@@ -246,7 +246,7 @@ func (v *viewer) startFault(fault *activeFault) {
 		return
 	}
 	now := v.loop.getNow()
-	v.recording.Record.MarkTargeted(now, fault.index)
+	v.recording.Record.MarkTargeted(now, fault.index, fault.repetitionIndex)
 	if fault.Action == scenario.ActionKill {
 		v.endSession(now, false)
 		v.startAt = fault.end

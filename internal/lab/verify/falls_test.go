@@ -1,0 +1,87 @@
+package verify
+
+import "testing"
+
+// watchWithFall runs the healthy viewer, which gets rendition 0 from firstLowIndex on. It resumes at edge-1 just
+// before, unless acceptedRendition is negative.
+func (f *fixture) watchWithFall(info ViewerInfo, firstLowIndex, acceptedRendition int) {
+	viewer := f.admitViewer(info)
+	deliverSegments(viewer, 10, firstLowIndex-1)
+	if acceptedRendition >= 0 {
+		viewer.RecordDisconnect(toDuration(float64(firstLowIndex) + 0.3))
+		viewer.RecordAccept(toDuration(float64(firstLowIndex)+0.5), "edge-1", acceptedRendition)
+	}
+	deliverLowSegments(viewer, firstLowIndex, 48)
+	viewer.Finish(toDuration(50))
+}
+
+func deliverLowSegments(viewer *Viewer, first, last int) {
+	for index := first; index <= last; index++ {
+		segment := newSegment(index)
+		segment.Rendition = 0
+		viewer.RecordSegment(toDuration(float64(index)+1.2), segment)
+	}
+}
+
+func TestMayLowerAllowsOnlyResumesOfTouchedViewers(t *testing.T) {
+	const pause = "action: pause, target: {tier: edge}, for_s: 2"
+	const lowering = pause + ", may_lower: true"
+	willing, downgrade := ViewerInfo{AcceptLower: true}, counts{ForcedDowngrade: 1}
+	newCase := func(node string, info ViewerInfo, firstLowIndex, acceptedRendition int) func(*fixture) {
+		return func(f *fixture) {
+			f.addFault(0, node, 21, 23)
+			f.watchWithFall(info, firstLowIndex, acceptedRendition)
+		}
+	}
+	repeatTwice := func(firstLowIndex int) func(*fixture) {
+		return func(f *fixture) {
+			f.addFault(0, "edge-0", 31, 33).RepetitionIndex = 1
+			newCase("edge-0", willing, firstLowIndex, 0)(f)
+		}
+	}
+	const repeated = lowering + ", repeat: {every_s: 10, count: 2}"
+	runCases(t, []violationCase{
+		{"resume during the fault", lowering, newCase("edge-0", willing, 21, 0), nil},
+		{"resume within 5 s of the end", lowering, newCase("edge-0", willing, 27, 0), nil},
+		{"resume after the window", lowering, newCase("edge-0", willing, 28, 0), downgrade},
+		{"resume before the fault", lowering, newCase("edge-0", willing, 19, 0), downgrade},
+		{"fault without may_lower", pause, newCase("edge-0", willing, 21, 0), downgrade},
+		{"untouched viewer", lowering, newCase("central-0", willing, 21, 0), downgrade},
+		{"touched only by the new relay", lowering, newCase("edge-1", willing, 21, 0), downgrade},
+		{"viewer that accepts no lower", lowering, newCase("edge-0", ViewerInfo{}, 21, 0), downgrade},
+		{"fall without a resume", lowering, newCase("edge-0", willing, 21, -1), downgrade},
+		{"fall below the accepted rendition", lowering, newCase("edge-0", willing, 21, 1), downgrade},
+		{"resume between repetitions", repeated, repeatTwice(29), nil},
+		{"resume after the last repetition", repeated, repeatTwice(38), downgrade},
+		{"fall long after a resume", lowering, func(f *fixture) {
+			f.addFault(0, "edge-0", 21, 23)
+			f.watchWithEdit(willing, 4, func(v *Viewer) {
+				v.RecordAccept(toDuration(21.1), "edge-1", 0)
+				deliverSegments(v, 20, 22)
+				deliverLowSegments(v, 23, 23)
+			})
+		}, downgrade},
+	})
+}
+
+func TestMaxMissedCoversOnlyTheFirstRepetition(t *testing.T) {
+	const fault = "action: pause, target: {tier: edge}, for_s: 1, max_missed: 2, repeat: {every_s: 15, count: 2}"
+	missNear := func(repetitionIndex int, isViewerTarget bool) func(*fixture) {
+		return func(f *fixture) {
+			f.watchWithEdit(ViewerInfo{}, 1, func(v *Viewer) {
+				if isViewerTarget {
+					v.MarkTargeted(toDuration(21), 0, repetitionIndex)
+				} else {
+					f.addFault(0, "edge-0", 21, 22).RepetitionIndex = repetitionIndex
+				}
+				v.RecordGap(toDuration(24), makeSequence(1, 20), makeSequence(1, 20))
+			})
+		}
+	}
+	runCases(t, []violationCase{
+		{"first time on a relay", fault, missNear(0, false), nil},
+		{"second time on a relay", fault, missNear(1, false), counts{MissedSegment: 1}},
+		{"first time on the viewer", fault, missNear(0, true), nil},
+		{"second time on the viewer", fault, missNear(1, true), counts{MissedSegment: 1}},
+	})
+}
