@@ -28,6 +28,7 @@ class Result:
     case: str
     exit_code: int
     duration_seconds: float
+    cpu_seconds: float
     output_lines: list[str]
 
 
@@ -71,12 +72,15 @@ def run_case(case: str, cores: str, options: argparse.Namespace) -> Result:
     start_time = time.monotonic()
     with log_path.open("w") as log:
         process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
-        exit_code = process.wait()
+        _, wait_status, usage = os.wait4(process.pid, 0)
+    process.returncode = os.waitstatus_to_exitcode(wait_status)
     try:
         os.killpg(process.pid, signal.SIGKILL)
     except ProcessLookupError:
         pass
-    return Result(case, exit_code, time.monotonic() - start_time, log_path.read_text(errors="replace").splitlines())
+    output_lines = log_path.read_text(errors="replace").splitlines()
+    cpu_seconds = usage.ru_utime + usage.ru_stime
+    return Result(case, process.returncode, time.monotonic() - start_time, cpu_seconds, output_lines)
 
 
 def run_cases(cases: list[str], expected_failures: list[str], options: argparse.Namespace) -> list[str]:
@@ -96,7 +100,8 @@ def run_cases(cases: list[str], expected_failures: list[str], options: argparse.
         status = classify_result(result.exit_code, case in expected_failures)
         line_count = {"FAIL": 30, "ERROR": 30, "XFAIL": 1}.get(status, 0)
         details = "".join(f"\n    {line[:400]}" for line in result.output_lines[-line_count:] if line_count)
-        print(f"{status:5} {case} ({result.duration_seconds:.0f} s){details}", flush=True)
+        times = f"{result.duration_seconds:.0f} s, {result.cpu_seconds:.0f} s of CPU"
+        print(f"{status:5} {case} ({times}){details}", flush=True)
         return status
 
     with concurrent.futures.ThreadPoolExecutor(worker_count) as executor:
