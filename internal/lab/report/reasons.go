@@ -66,12 +66,12 @@ func explainViolation(verdict *verify.Report, violation verify.Violation) reason
 	}
 }
 
-// describeCause names the latest fault that could have touched a segment captured at the given second.
+// describeCause names the latest fault that had begun by the second of a violation. For a miss, that is when the segment was due.
 func describeCause(faults []verify.FaultMark, second float64) string {
 	const maxNamedCount = 3
 	var latest *verify.FaultMark
 	for index, fault := range faults {
-		isInReach := fault.StartS <= second+verify.DeliveryDeadline.Seconds() && second <= fault.EndS+aftereffectSeconds
+		isInReach := fault.StartS <= second && second <= fault.EndS+aftereffectSeconds
 		if isInReach && (latest == nil || fault.StartS > latest.StartS) {
 			latest = &faults[index]
 		}

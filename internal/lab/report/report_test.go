@@ -121,10 +121,10 @@ func TestFailureNamesTheFaultAndItsEffectFirst(t *testing.T) {
 	verdict := newVerdict(1)
 	verdict.Faults = []verify.FaultMark{
 		{Action: "pause", Targets: []string{"edge-1"}, StartS: 10, EndS: 15},
-		{Action: "kill", Targets: []string{"edge-2"}, StartS: 58, EndS: 58},
-		{Action: "kill", Targets: []string{"edge-3"}, StartS: 90, EndS: 90},
+		{Action: "kill", Targets: []string{"edge-2"}, StartS: 55, EndS: 55},
+		{Action: "kill", Targets: []string{"edge-3"}, StartS: 58, EndS: 58}, // after the first miss was due
 	}
-	const expected = "After the kill of edge-2 at 58 s, 3 segments reached an admitted viewer late or never."
+	const expected = "After the kill of edge-2 at 55 s, 3 segments reached an admitted viewer late or never."
 	if actual := listReasons(verdict)[0].Text; actual != expected {
 		t.Errorf("the first reason is %q, expected %q", actual, expected)
 	}
