@@ -45,11 +45,13 @@ func newSeedsCommand() *cobra.Command {
 			}
 			series.WorkerCommand = []string{executable, command.Name(), "--worker"}
 			output, start := command.OutOrStdout(), time.Now()
-			runCount, failed, err := seeds.RunSeries(command.Context(), series, output)
+			summary, err := seeds.RunSeries(command.Context(), series, output)
 			if err != nil {
 				return markCannotRun(err)
 			}
-			fmt.Fprintf(output, "%d seeds from %d ran in %v; %d failed.\n", runCount, series.First, time.Since(start).Round(100*time.Millisecond), len(failed))
+			failed, duration := summary.Failures, time.Since(start).Round(100*time.Millisecond)
+			fmt.Fprintf(output, "%d seeds from %d ran in %v; %d failed, and %d more showed known issues.\n",
+				summary.RunCount, series.First, duration, len(failed), len(summary.ExpectedFailures))
 			if len(failed) > 0 {
 				return fmt.Errorf("seeds %v failed\nRepeat one with: vokalo simulate-seeds --seed %d", failed, failed[0])
 			}

@@ -43,6 +43,17 @@ func Run(ctx context.Context, seed int64, options deterministic.Options) (failur
 	return failures, result, nil
 }
 
+// judgeSeed runs seed, and matches its failures against the known issues.
+func judgeSeed(ctx context.Context, seed int64, options deterministic.Options) (jobResult, *deterministic.Result, error) {
+	failures, result, err := Run(ctx, seed, options)
+	outcome := jobResult{Failures: failures}
+	if result != nil && len(failures) > 0 {
+		s, conditions := Generate(seed)
+		outcome.KnownIssues = findKnownIssues(s, conditions.Loads, result.Report, failures)
+	}
+	return outcome, result, err
+}
+
 // runWithTrace runs seed, and saves its trace, records and report in directory.
 func runWithTrace(ctx context.Context, seed int64, directory string) (jobResult, error) {
 	if err := os.MkdirAll(directory, 0o755); err != nil {
@@ -53,9 +64,10 @@ func runWithTrace(ctx context.Context, seed int64, directory string) (jobResult,
 		return jobResult{}, err
 	}
 	trace := bufio.NewWriter(file)
-	failures, result, err := Run(ctx, seed, deterministic.Options{Trace: trace, OutputDirectory: directory})
+	outcome, result, err := judgeSeed(ctx, seed, deterministic.Options{Trace: trace, OutputDirectory: directory})
 	if result != nil && err == nil {
 		err = report.WriteFiles(directory, result.Report)
 	}
-	return jobResult{failures, file.Name()}, errors.Join(err, trace.Flush(), file.Close())
+	outcome.TracePath = file.Name()
+	return outcome, errors.Join(err, trace.Flush(), file.Close())
 }

@@ -28,6 +28,17 @@ type Series struct {
 	TraceAll        bool
 }
 
+// seedsPerExpectedFailure bounds how often known issues may show: one seed more fails the series, since an issue that has
+// become frequent is a regression. They show in about 1 seed of 300.
+const seedsPerExpectedFailure = 50
+
+// Summary is the outcome of a series.
+type Summary struct {
+	RunCount int
+	// ExpectedFailures are the seeds that failed with only the signatures of known issues. They are not in Failures.
+	Failures, ExpectedFailures []int64
+}
+
 // seriesProgress is what the workers of a series share.
 type seriesProgress struct {
 	Series
@@ -35,20 +46,20 @@ type seriesProgress struct {
 
 	mutex    sync.Mutex
 	nextSeed int64
-	runCount int
-	failed   []int64
+	Summary
 }
 
-// RunSeries writes a line for each failure to output, and returns how many seeds ran and which of them failed.
-func RunSeries(ctx context.Context, series Series, output io.Writer) (runCount int, failed []int64, err error) {
+// RunSeries writes a line for each failure to output.
+func RunSeries(ctx context.Context, series Series, output io.Writer) (Summary, error) {
 	progress := &seriesProgress{Series: series, output: output, nextSeed: series.First}
 	group, groupContext := errgroup.WithContext(ctx)
 	for range min(int64(series.WorkerCount), series.Count) {
 		group.Go(func() error { return progress.runWorker(groupContext) })
 	}
-	err = group.Wait()
-	slices.Sort(progress.failed)
-	return progress.runCount, progress.failed, cmp.Or(ctx.Err(), err)
+	err := group.Wait()
+	slices.Sort(progress.Failures)
+	slices.Sort(progress.ExpectedFailures)
+	return progress.Summary, cmp.Or(ctx.Err(), err)
 }
 
 func (p *seriesProgress) runWorker(ctx context.Context) error {
@@ -73,7 +84,7 @@ func (p *seriesProgress) takeJob() (next job, isFound bool) {
 	for p.SharedOnly && !HasSharedLinks(p.nextSeed) && p.nextSeed < p.First+p.Count {
 		p.nextSeed++
 	}
-	if p.nextSeed >= p.First+p.Count || len(p.failed) >= p.MaxFailureCount {
+	if p.nextSeed >= p.First+p.Count || len(p.Failures) >= p.MaxFailureCount {
 		return next, false
 	}
 	next = job{Seed: p.nextSeed, TracesPass: p.TraceAll}
@@ -87,9 +98,13 @@ func (p *seriesProgress) takeJob() (next job, isFound bool) {
 func (p *seriesProgress) recordResult(seed int64, result jobResult) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.runCount++
-	if len(result.Failures) > 0 {
-		p.failed = append(p.failed, seed)
+	p.RunCount++
+	maxExpectedCount := max(1, int(p.Count/seedsPerExpectedFailure))
+	if result.KnownIssues != "" && len(p.ExpectedFailures) < maxExpectedCount {
+		p.ExpectedFailures = append(p.ExpectedFailures, seed)
+		fmt.Fprintf(p.output, "Seed %d is an expected failure (%s): %q\n", seed, result.KnownIssues, result.Failures)
+	} else if len(result.Failures) > 0 {
+		p.Failures = append(p.Failures, seed)
 		fmt.Fprintf(p.output, "Seed %d failed: %q\n", seed, result.Failures)
 	}
 	if result.TracePath != "" {

@@ -20,8 +20,10 @@ type job struct {
 }
 
 type jobResult struct {
-	Failures  []string
-	TracePath string
+	Failures []string
+	// KnownIssues names those that explain all of Failures, or is empty.
+	KnownIssues string
+	TracePath   string
 }
 
 // ServeJobs is a worker process of RunSeries. It answers each job of input on output, until input ends.
@@ -47,7 +49,7 @@ func ServeJobs(ctx context.Context, input io.Reader, output io.Writer) error {
 
 func (j job) run(ctx context.Context) (result jobResult, err error) {
 	if j.TraceDirectory == "" || !j.TracesPass {
-		result.Failures, _, err = Run(ctx, j.Seed, deterministic.Options{})
+		result, _, err = judgeSeed(ctx, j.Seed, deterministic.Options{})
 	}
 	if err == nil && j.TraceDirectory != "" && (j.TracesPass || len(result.Failures) > 0) {
 		return runWithTrace(ctx, j.Seed, j.TraceDirectory)

@@ -1,0 +1,94 @@
+package seeds
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/vokalo-live/vokalo/internal/lab/deterministic"
+	"github.com/vokalo-live/vokalo/internal/lab/scenario"
+	"github.com/vokalo-live/vokalo/internal/lab/verify"
+)
+
+// maxKnownMissCount is the most missed segments that known issues explain in one seed.
+// The report has an example of each up to this count, so every miss is matched to a fault.
+const maxKnownMissCount = 20
+
+// signature recognises the missed segments of one known issue by the fault that precedes them.
+// No signature covers another violation, an invariant or a limit.
+type signature struct {
+	name string
+	// isTrigger reports whether fault can set the issue off.
+	isTrigger func(s *scenario.Scenario, loads deterministic.SharedLoads, fault *scenario.Fault) bool
+	// aftereffectS is how long after the fault's end, as the report marks it, a missed segment can be due.
+	aftereffectS float64
+	// isLongTailOnly excludes the named channels.
+	isLongTailOnly bool
+}
+
+// signatures are open bugs of the README's known issues. Delete one with its entry there.
+var signatures = []signature{
+	{
+		name: "a cut of the site on a link that is 90% used", aftereffectS: 15, isLongTailOnly: true,
+		isTrigger: func(_ *scenario.Scenario, loads deterministic.SharedLoads, fault *scenario.Fault) bool {
+			return loads.IsNearlyFull() && isPartitionOf(fault, scenario.TierSite)
+		},
+	},
+	{
+		name: "viewers move behind a backhaul that is 80% used", aftereffectS: 10, isLongTailOnly: true,
+		isTrigger: func(_ *scenario.Scenario, loads deterministic.SharedLoads, fault *scenario.Fault) bool {
+			return loads.Region >= 0.8 && isPartitionOf(fault, scenario.TierEdge)
+		},
+	},
+	{
+		name: "a full relay's CPU slows", aftereffectS: 5,
+		isTrigger: func(s *scenario.Scenario, _ deterministic.SharedLoads, fault *scenario.Fault) bool {
+			return HasQueue(s.Seed) && fault.Action == scenario.ActionCPULimit
+		},
+	},
+	{
+		name: "an edge's link falls to a tenth under HLS players", aftereffectS: 5,
+		isTrigger: func(s *scenario.Scenario, _ deterministic.SharedLoads, fault *scenario.Fault) bool {
+			isDeepThrottle := fault.Action == scenario.ActionThrottle && fault.Factor <= 0.1
+			return HasHLS(s.Seed) && isDeepThrottle && fault.Target.Tier == scenario.TierEdge
+		},
+	},
+}
+
+func isPartitionOf(fault *scenario.Fault, tier scenario.Tier) bool {
+	return fault.Action == scenario.ActionPartition && fault.Target.Tier == tier
+}
+
+// findKnownIssues returns the names of the known issues that together explain all of failures, or "" if they do not.
+func findKnownIssues(s *scenario.Scenario, loads deterministic.SharedLoads, verdict *verify.Report, failures []string) string {
+	missCount := verdict.Violations[verify.MissedSegment]
+	hasOnlyMisses := slices.Equal(failures, []string{fmt.Sprintf("%s: %d", verify.MissedSegment, missCount)})
+	if !hasOnlyMisses || missCount > maxKnownMissCount {
+		return ""
+	}
+	var names []string
+	for _, miss := range verdict.Examples[verify.MissedSegment] {
+		index := slices.IndexFunc(signatures, func(known signature) bool {
+			return known.explainsMiss(s, loads, verdict.Faults, miss)
+		})
+		if index < 0 {
+			return ""
+		}
+		names = append(names, signatures[index].name)
+	}
+	slices.Sort(names)
+	return strings.Join(slices.Compact(names), "; ")
+}
+
+func (k *signature) explainsMiss(
+	s *scenario.Scenario, loads deterministic.SharedLoads, marks []verify.FaultMark, miss verify.Example,
+) bool {
+	isNamed := slices.ContainsFunc(s.Channels, func(channel scenario.Channel) bool { return channel.Name == miss.Stream })
+	if k.isLongTailOnly && isNamed {
+		return false
+	}
+	return slices.ContainsFunc(marks, func(mark verify.FaultMark) bool {
+		isInWindow := mark.StartS <= miss.AtS && miss.AtS <= mark.EndS+k.aftereffectS
+		return isInWindow && k.isTrigger(s, loads, &s.Faults[mark.Index])
+	})
+}
