@@ -26,6 +26,10 @@ const (
 	// maxHandshakeCount per processor bounds each set of handshakes, which hold about 50 KB each. It allows 1,700 a
 	// second at a round trip of 300 ms.
 	maxHandshakeCount = 512
+	// handshakeSetCount times that bounds the goroutines of handshakes. The third set is those that are evicted or
+	// finished, and wait for the CPU or for a delivery worker.
+	handshakeSetCount = 3
+	minHandshakeLimit = 64
 	// maxMisuseRate is the rate of requests without a session, from one address to the resume port, above which that
 	// address's connections lose their priority.
 	maxMisuseRate = 5
@@ -75,6 +79,8 @@ type PublicServer struct {
 	silent, answered *waitingSet
 	closed           chan struct{}
 	closeOnce        sync.Once
+	// handshakeCount is the number of goroutines in runHandshake. No other starts at handshakeLimit.
+	handshakeCount, handshakeLimit atomic.Int64
 	// See CountEntryConnections.
 	servedCount, closedCount atomic.Uint64
 
@@ -110,9 +116,19 @@ func (s *PublicServer) SetHeadroom(headroom intake.Headroom) {
 	getCount := func(share float64) int { return max(int(share*float64(headroom.ConnectionCount)), 1) }
 	s.dispatcher.setHeadroom(headroom, getCount(queuedShare))
 	handshakeCount := min(getCount(handshakeShare), maxHandshakeCount*runtime.GOMAXPROCS(0))
+	s.handshakeLimit.Store(int64(max(handshakeSetCount*handshakeCount, minHandshakeLimit)))
 	s.silent.setMaxCount(handshakeCount)
 	s.answered.setMaxCount(handshakeCount)
 	s.options.Engine.SetMaxIdleCount(getCount(idleShare))
+}
+
+// getHandshakeLimit keeps a quarter more for resumes, which joins cannot use up.
+func (s *PublicServer) getHandshakeLimit(class intake.Class) int64 {
+	limit := s.handshakeLimit.Load()
+	if class == intake.Resume {
+		return limit + limit/4
+	}
+	return limit
 }
 
 // GetRefusalCost returns the mean cost of recent refusals, with their handshakes. It is zero before the first.

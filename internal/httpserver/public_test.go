@@ -274,6 +274,21 @@ func TestUnfinishedHandshakesAreBounded(t *testing.T) {
 	expectStatus(t, s.dial(EntryPort), "/", http.StatusOK)
 }
 
+func TestFinishedHandshakesAreBoundedWhileTheWorkerIsStalled(t *testing.T) {
+	server := startPublicServer(t, true, nil)
+	isStalled, resume := make(chan struct{}), make(chan struct{})
+	defer close(resume)
+	go server.options.Engine.Workers[0].Do(func() { close(isStalled); <-resume })
+	<-isStalled
+	limit := int(server.handshakeLimit.Load())
+	for count := 0; server.dial(EntryPort).(*tls.Conn).Handshake() == nil; count++ {
+		if count == limit {
+			t.Fatalf("%d connections wait for the worker, expected at most %d", count+1, limit)
+		}
+	}
+	requireNoError(t, server.dial(ResumePort).(*tls.Conn).Handshake())
+}
+
 func TestResumePortRedirectsNewcomersAndDemotesTheirAddress(t *testing.T) {
 	t.Parallel()
 	s := startPublicServer(t, true, nil)

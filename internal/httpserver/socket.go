@@ -63,6 +63,10 @@ func (s *socket) run() {
 			return
 		}
 	}
+	if s.tlsConfig != nil && server.handshakeCount.Load() >= server.getHandshakeLimit(s.class) {
+		s.drop(closeQueueFull)
+		return
+	}
 	if s.isJoin() {
 		server.servedCount.Add(1)
 	}
@@ -84,7 +88,11 @@ func (s *socket) run() {
 	}
 	released := make(chan struct{})
 	conn.released = released
-	go conn.runHandshake()
+	server.handshakeCount.Add(1)
+	go func() {
+		defer server.handshakeCount.Add(-1)
+		conn.runHandshake()
+	}()
 	<-released
 }
 

@@ -90,7 +90,7 @@ func (r *relay) updateIntake(sample resource.Sample, refusalCores float64) {
 }
 
 func (r *relay) getIntakeHeadroom(sample resource.Sample) intake.Headroom {
-	coreCount, memoryLimit, descriptorLimit := sample.CoreLimit, sample.MemoryLimit, sample.DescriptorLimit
+	coreCount, memoryLimit, descriptorLimit := sample.CoreLimit, sample.GetProcessMemoryLimit(), sample.DescriptorLimit
 	linkRate, clientCount := r.Admission.GetIntakeHeadroom()
 	count := max(usableDescriptorShare*descriptorLimit-float64(descriptorsPerClient*clientCount), minIntakeDescriptorShare*descriptorLimit)
 	if memoryLimit > 0 {

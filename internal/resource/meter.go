@@ -18,6 +18,7 @@ const collectorMemoryShare = 0.8
 type Meter struct {
 	system         *systemReader
 	runtimeMetrics []metrics.Sample
+	heapLimit      float64
 }
 
 // NewMeter returns a meter, which holds descriptors until Close.
@@ -37,6 +38,10 @@ func (m *Meter) Read(now time.Time) Sample {
 		sample.Memory += float64(metric.Value.Uint64())
 	}
 	m.system.fillSample(&sample)
+	if m.system.discoveredAt.Equal(now) {
+		m.heapLimit = m.system.readHeapLimit(readRuntimeMetric("/memory/classes/total:bytes"), runtime.GOMAXPROCS(0))
+	}
+	sample.HeapLimit = m.heapLimit
 	return sample
 }
 
@@ -45,14 +50,16 @@ func (m *Meter) Close() { m.system.close() }
 
 // LimitCollector keeps garbage from taking the process over sample's memory limit, unless GOMEMLIMIT is set.
 func LimitCollector(sample Sample) {
-	if sample.MemoryLimit > 0 && debug.SetMemoryLimit(-1) == math.MaxInt64 {
-		debug.SetMemoryLimit(int64(collectorMemoryShare * sample.MemoryLimit))
+	if limit := sample.GetProcessMemoryLimit(); limit > 0 && debug.SetMemoryLimit(-1) == math.MaxInt64 {
+		debug.SetMemoryLimit(int64(collectorMemoryShare * limit))
 	}
 }
 
 // GetScannedSize returns the bytes of memory that have pointers. The cost of a garbage collection depends only on those.
-func GetScannedSize() float64 {
-	samples := []metrics.Sample{{Name: "/gc/scan/total:bytes"}}
+func GetScannedSize() float64 { return readRuntimeMetric("/gc/scan/total:bytes") }
+
+func readRuntimeMetric(name string) float64 {
+	samples := []metrics.Sample{{Name: name}}
 	metrics.Read(samples)
 	return float64(samples[0].Value.Uint64())
 }

@@ -237,20 +237,21 @@ type Usage struct{ CPU, Memory, Descriptors float64 }
 
 // GetUsage returns what the process would need under load.
 func (m *Model) GetUsage(load Load) Usage {
-	memory := m.memory.predict(&load) + m.buffers.predict(&load)
-	return m.divideByLimits(m.cpu.predict(&load), memory, m.descriptors.predict(&load))
+	heap, buffers := m.memory.predict(&load), m.buffers.predict(&load)
+	return m.divideByLimits(m.cpu.predict(&load), heap, buffers, m.descriptors.predict(&load))
 }
 
-func (m *Model) divideByLimits(cores, memory, descriptors float64) Usage {
+func (m *Model) divideByLimits(cores, heap, buffers, descriptors float64) Usage {
 	divide := func(amount, limit float64) float64 {
 		if limit <= 0 {
 			return 0
 		}
 		return amount / limit
 	}
+	memory := max(divide(heap+buffers, m.sample.MemoryLimit), divide(heap, m.sample.HeapLimit))
 	return Usage{
 		CPU:         divide(cores, usableCPUShare*m.GetCores()),
-		Memory:      divide(memory, usableMemoryShare*m.sample.MemoryLimit),
+		Memory:      memory / usableMemoryShare,
 		Descriptors: divide(descriptors, usableDescriptorShare*m.sample.DescriptorLimit),
 	}
 }
@@ -264,8 +265,8 @@ func (m *Model) GetHeadroom(load, unit Load, maxUsage float64) float64 {
 // It is negative if load is above that already, and +Inf if unit needs nothing that is limited.
 func (m *Model) GetHeadroomBelow(load, unit Load, maxUsage Usage) float64 {
 	usage := m.GetUsage(load)
-	memory := m.memory.getMarginal(&unit) + m.buffers.getMarginal(&unit)
-	step := m.divideByLimits(m.cpu.getMarginal(&unit), memory, m.descriptors.getMarginal(&unit))
+	heap, buffers := m.memory.getMarginal(&unit), m.buffers.getMarginal(&unit)
+	step := m.divideByLimits(m.cpu.getMarginal(&unit), heap, buffers, m.descriptors.getMarginal(&unit))
 	divide := func(free, step float64) float64 {
 		if step <= 0 {
 			return math.Inf(1)

@@ -28,6 +28,7 @@ type Sample struct {
 
 	Memory          float64 // bytes of live heap and stacks
 	MemoryLimit     float64 // bytes; the lower of the cgroup's limit and the machine's memory
+	HeapLimit       float64 // bytes that RLIMIT_DATA leaves the Go runtime; 0 without that limit
 	DescriptorLimit float64
 }
 
