@@ -42,6 +42,8 @@ relay:
   region: west
   # a or b: the hall in which a central relay stands. Default: unknown.
   #hall: ""
+  # Rack or host whose relays can fail together. Default: none.
+  #rack: ""
   # Where viewers and broadcasters reach this relay. Redirects and handoffs name it.
   public_url: https://edge-1.example.com
   # Default: the port of public_url, on all addresses.

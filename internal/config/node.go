@@ -47,6 +47,7 @@ type Relay struct {
 	Tier                 topology.Tier `yaml:"tier,omitempty" help:"central, cloud or edge"`
 	Region               string        `yaml:"region,omitempty" help:"viewers are redirected within their region first"`
 	Hall                 string        `yaml:"hall,omitempty" help:"a or b: the hall in which a central relay stands (default: unknown)"`
+	Rack                 string        `yaml:"rack,omitempty" help:"rack or host whose relays can fail together (default: none)"`
 	LaunchToken          string        `yaml:"launch_token,omitempty"` // with which a cloud relay gets its certificate
 	PublicListen         string        `yaml:"public_listen,omitempty" help:"listener for clients (default: the port of the public URL, on all addresses)"`
 	PublicURL            string        `yaml:"public_url,omitempty" help:"base URL at which clients reach this relay"`
@@ -123,7 +124,7 @@ func (n *Node) Describe(role topology.Role) topology.Node {
 		node.Hall, node.Shard = n.Origin.Hall, n.Origin.Shard
 	} else {
 		node.Tier, node.Region, node.PublicURL = n.Relay.Tier, n.Relay.Region, n.Relay.PublicURL
-		node.Hall = n.Relay.Hall
+		node.Hall, node.Rack = n.Relay.Hall, n.Relay.Rack
 		node.ResumeURL, _ = n.Relay.GetResumeEndpoint()
 		node.RequiresPlaybackToken = n.Relay.RequirePlaybackToken
 	}

@@ -52,6 +52,7 @@ type Node struct {
 	Tier        Tier      `json:"tier,omitempty"`
 	Region      string    `json:"region,omitempty"`
 	Hall        string    `json:"hall,omitempty"`
+	Rack        string    `json:"rack,omitempty"` // or host: what fails together within the failure domain
 	Shard       int       `json:"shard,omitempty"`
 	Address     string    `json:"address"`              // host:port of the link listener
 	PublicURL   string    `json:"public_url,omitempty"` // base URL for clients
@@ -74,20 +75,6 @@ func (n *Node) GetResumeURL() string {
 		return n.PublicURL
 	}
 	return n.ResumeURL
-}
-
-// GetFailureDomain names the nodes that can fail together with n: those of its hall, region or cloud zone.
-// A node with none of these is a domain of its own.
-func (n *Node) GetFailureDomain() string {
-	switch {
-	case n.Hall != "":
-		return "hall " + n.Hall
-	case n.Region != "" && n.Tier == TierCloud:
-		return "zone " + n.Region
-	case n.Region != "" && n.Tier == TierEdge:
-		return "region " + n.Region
-	}
-	return "node " + n.ID
 }
 
 // IsUsable reports whether clients may be sent to n.

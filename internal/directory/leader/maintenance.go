@@ -18,6 +18,7 @@ const MaintenanceInterval = 200 * time.Millisecond
 
 const (
 	expiryLimit    = 64
+	spreadLimit    = 4
 	rebalanceLimit = 1
 	// warmUpDuration is how long a new leader needs to receive every node's stream report.
 	warmUpDuration = 8 * time.Second
@@ -33,7 +34,7 @@ func (t *Tracker) PlanMaintenance(replicated *state.State, now time.Duration) st
 	nodes := t.syncSessions(replicated, now)
 	t.extendLeasesInMassSilence(nodes, now)
 	var maintenance state.Maintenance
-	input := placement.Input{ExpiryLimit: expiryLimit, FirstGroup: t.random.IntN(topology.GroupCount)}
+	input := placement.Input{ExpiryLimit: expiryLimit, SpreadLimit: spreadLimit, FirstGroup: t.random.IntN(topology.GroupCount)}
 	t.idle = true
 	for _, node := range nodes {
 		session, process := t.sessions[node.ID], state.Process{NodeID: node.ID, Incarnation: node.Incarnation}
@@ -62,10 +63,11 @@ func (t *Tracker) PlanMaintenance(replicated *state.State, now time.Duration) st
 		}
 		input.Relays = append(input.Relays, placement.Relay{
 			ID: node.ID, Preference: tierPreferences[node.Tier], Condition: getCondition(node, session, now), LinkRate: node.EgressRate,
+			Domain: node.GetFailureDomain(), Rack: node.Rack,
 		})
 	}
 	if t.idle {
-		input.RebalanceLimit = topology.GroupCount // a move disturbs nobody
+		input.SpreadLimit, input.RebalanceLimit = topology.GroupCount, topology.GroupCount // a move disturbs nobody
 	} else if now >= warmUpDuration {
 		input.RebalanceLimit = rebalanceLimit
 	}

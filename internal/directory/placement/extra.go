@@ -1,6 +1,9 @@
 package placement
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // MaxExtraSlots bounds a stream's extra slots. Each one costs the origins another subscription.
 const MaxExtraSlots = 14
@@ -66,16 +69,23 @@ func (p *planner) planExtraSlots(stream HotStream) {
 	}
 }
 
-// findExtraHolder selects by tier and then by rendezvous hash, so that different hot streams use different relays.
+// findExtraHolder selects by tier, by the fewest holders in the same failure domain, and then by rendezvous hash, so
+// that different hot streams use different relays.
 func (p *planner) findExtraHolder(stream HotStream, holders []string, allowCloud bool) (best Relay) {
 	salt := hashPair(stream.Name, 0)
+	compare := func(a, b Relay) int {
+		return cmp.Or(
+			cmp.Compare(a.Preference, b.Preference),
+			cmp.Compare(p.countInDomain(a.ID, holders...), p.countInDomain(b.ID, holders...)),
+			cmp.Compare(hashPair(a.ID, salt), hashPair(b.ID, salt)),
+		)
+	}
 	for _, relay := range p.Relays {
 		eligible := relay.Preference == Central || relay.Preference == Cloud && allowCloud
 		if relay.Condition != Usable || !eligible || slices.Contains(holders, relay.ID) {
 			continue
 		}
-		if best.ID == "" || relay.Preference < best.Preference ||
-			relay.Preference == best.Preference && hashPair(relay.ID, salt) < hashPair(best.ID, salt) {
+		if best.ID == "" || compare(relay, best) < 0 {
 			best = relay
 		}
 	}

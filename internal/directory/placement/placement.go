@@ -5,7 +5,6 @@ package placement
 import (
 	"cmp"
 	"hash/fnv"
-	"math"
 	"slices"
 )
 
@@ -45,6 +44,8 @@ type Relay struct {
 	Preference Preference
 	Condition  Condition
 	LinkRate   float64 // positive
+	// Domain and Rack are as in topology.Node.GetFailureDomain and topology.Node.Rack.
+	Domain, Rack string
 }
 
 // Input is everything that PlanMoves reads. It is not modified.
@@ -55,8 +56,8 @@ type Input struct {
 	// HotStreams lists the streams that have extra slots or a reported fan-out.
 	HotStreams []HotStream
 	// ExpiryLimit bounds the moves away from Expired relays, and of groups that only a less preferred tier holds.
-	// RebalanceLimit bounds the optional moves.
-	ExpiryLimit, RebalanceLimit int
+	// SpreadLimit bounds the moves that part two holders of one failure domain, and RebalanceLimit the optional ones.
+	ExpiryLimit, SpreadLimit, RebalanceLimit int
 	// FirstGroup is where the scan starts. Varying it keeps successive moves away from the same group.
 	FirstGroup int
 }
@@ -72,15 +73,16 @@ type Move struct {
 
 type planner struct {
 	Input
-	relays map[string]Relay
-	pool   []Relay // the relays that should hold the group slots
+	relays  map[string]Relay
+	pool    []Relay           // the relays that should hold the group slots
+	domains map[string]string // by relay ID; see indexDomains
 	// excess is a relay's slot count less its share.
 	excess map[string]float64
 	moves  []Move
 }
 
 // PlanMoves returns the moves to commit. The holders of a group are always distinct. Repeated application reaches a
-// fixed point in which slots are shared in proportion to link rate.
+// fixed point in which they are in different failure domains, and slots are otherwise shared in proportion to link rate.
 func PlanMoves(input Input) []Move {
 	p := planner{Input: input, relays: map[string]Relay{}, excess: map[string]float64{}}
 	p.Groups = slices.Clone(input.Groups)
@@ -92,6 +94,7 @@ func PlanMoves(input Input) []Move {
 		p.excess[holders[1]]++
 	}
 	p.selectPool()
+	p.indexDomains()
 	p.subtractShares()
 	// Groups with no working holder use the expiry limit first.
 	p.visitSlots(func(group, index int) {
@@ -100,6 +103,10 @@ func PlanMoves(input Input) []Move {
 		}
 	})
 	p.visitSlots(p.replaceHolder)
+	for _, stream := range p.HotStreams {
+		p.spreadGroup(stream.Group)
+	}
+	p.visitSlots(func(group, _ int) { p.spreadGroup(group) })
 	p.visitSlots(p.rebalanceSlot)
 	for _, stream := range p.HotStreams {
 		p.planExtraSlots(stream)
@@ -125,45 +132,54 @@ func (p *planner) selectPool() {
 			return cmp.Or(cmp.Compare(p.excess[b.ID], p.excess[a.ID]), cmp.Compare(b.LinkRate, a.LinkRate), cmp.Compare(a.ID, b.ID))
 		})
 		if preference != Central {
+			interleaveDomains(tier)
 			tier = tier[:min(len(tier), fallbackCount)]
 		}
 		p.pool = append(p.pool, tier...)
 	}
 }
 
-// subtractShares divides the slots by link rate. A relay holds at most one slot per group, and reaches that bound if it
-// has half of the pool's rate or is the only one of a preferred tier.
+// subtractShares divides the slots by link rate. A failure domain holds at most one slot per group, and reaches that
+// bound if it has half of the pool's rate or is the only one of a preferred tier.
 func (p *planner) subtractShares() {
-	totalRate, slotCount := 0.0, float64(2*len(p.Groups))
+	totalRate, domainRates := 0.0, map[string]float64{}
 	for _, relay := range p.pool {
 		totalRate += relay.LinkRate
+		domainRates[p.domains[relay.ID]] += relay.LinkRate
 	}
 	fullIndex := slices.IndexFunc(p.pool, func(relay Relay) bool {
-		return relay.Preference < p.pool[len(p.pool)-1].Preference || 2*relay.LinkRate >= totalRate
+		return relay.Preference < p.pool[len(p.pool)-1].Preference || 2*domainRates[p.domains[relay.ID]] >= totalRate
 	})
-	if fullIndex >= 0 {
-		totalRate, slotCount = totalRate-p.pool[fullIndex].LinkRate, slotCount/2
-	}
-	for index, relay := range p.pool {
-		if index == fullIndex {
-			p.excess[relay.ID] -= slotCount
-		} else {
-			p.excess[relay.ID] -= slotCount * relay.LinkRate / totalRate
+	groupCount := float64(len(p.Groups))
+	for _, relay := range p.pool {
+		ratePerSlot := totalRate / (2 * groupCount)
+		if fullIndex >= 0 {
+			fullDomain := p.domains[p.pool[fullIndex].ID]
+			ratePerSlot = domainRates[fullDomain] / groupCount
+			if p.domains[relay.ID] != fullDomain {
+				ratePerSlot = (totalRate - domainRates[fullDomain]) / groupCount
+			}
 		}
+		p.excess[relay.ID] -= relay.LinkRate / ratePerSlot
 	}
 }
 
-// findSuccessor returns the usable pool member that is furthest below its share and not in group, or "". Ties are
-// broken by hash, which spreads a relay's partners and so its failover load.
-func (p *planner) findSuccessor(group int) string {
-	best, bestExcess := "", math.Inf(1)
-	for _, relay := range p.pool {
-		if relay.Condition != Usable || slices.Contains(p.Groups[group][:], relay.ID) {
-			continue
+// findSuccessor returns a usable pool member that is not in group, or "". It prefers one outside the failure domain of
+// the other slot's holder, and then the one furthest below its share. Ties are broken by hash, which spreads a relay's
+// partners and so its failover load.
+func (p *planner) findSuccessor(group, index int) (best string) {
+	partner := p.Groups[group][1-index]
+	compare := func(a, b string) int {
+		order := cmp.Or(p.countInDomain(a, partner)-p.countInDomain(b, partner), cmp.Compare(p.excess[a], p.excess[b]))
+		if order != 0 {
+			return order
 		}
-		excess := p.excess[relay.ID]
-		if excess < bestExcess || excess == bestExcess && hashPair(relay.ID, uint64(group)) < hashPair(best, uint64(group)) {
-			best, bestExcess = relay.ID, excess
+		return cmp.Compare(hashPair(a, uint64(group)), hashPair(b, uint64(group)))
+	}
+	for _, relay := range p.pool {
+		isEligible := relay.Condition == Usable && !slices.Contains(p.Groups[group][:], relay.ID)
+		if isEligible && (best == "" || compare(relay.ID, best) < 0) {
+			best = relay.ID
 		}
 	}
 	return best
@@ -190,7 +206,7 @@ func (p *planner) replaceHolder(group, index int) {
 	if p.relays[holder].Condition >= Unconfirmed {
 		return
 	}
-	if successor := p.findSuccessor(group); p.permitsReplacement(holder, successor) {
+	if successor := p.findSuccessor(group, index); p.permitsReplacement(holder, successor) {
 		p.moveSlot(group, index, successor)
 	}
 }
@@ -206,13 +222,19 @@ func (p *planner) rebalanceSlot(group, index int) {
 	if !inPool && !slices.Contains(p.pool, p.relays[partner]) && p.ExpiryLimit > 0 {
 		limit = &p.ExpiryLimit
 	}
-	if *limit <= 0 || slices.ContainsFunc(p.moves, func(move Move) bool { return move.Group == group }) {
+	if *limit <= 0 || p.hasMoved(group) {
 		return
 	}
-	if successor := p.findSuccessor(group); successor != "" && (!inPool || p.excess[holder]-p.excess[successor] > 1.001) {
+	successor := p.findSuccessor(group, index)
+	keepsSpread := p.countInDomain(successor, partner) <= p.countInDomain(holder, partner)
+	if successor != "" && (!inPool || keepsSpread && p.excess[holder]-p.excess[successor] > 1.001) {
 		*limit--
 		p.moveSlot(group, index, successor)
 	}
+}
+
+func (p *planner) hasMoved(group int) bool {
+	return slices.ContainsFunc(p.moves, func(move Move) bool { return move.Group == group })
 }
 
 func (p *planner) moveSlot(group, index int, successor string) {

@@ -9,14 +9,15 @@ import (
 )
 
 func makeInput(preference Preference, rates ...float64) *Input {
-	input := &Input{Groups: make([][2]string, 256), ExpiryLimit: 64, RebalanceLimit: 64}
+	input := &Input{Groups: make([][2]string, 256), ExpiryLimit: 64, SpreadLimit: 64, RebalanceLimit: 64}
 	addRelays(input, preference, rates...)
 	return input
 }
 
 func addRelays(input *Input, preference Preference, rates ...float64) {
 	for _, rate := range rates {
-		input.Relays = append(input.Relays, Relay{fmt.Sprint("r", len(input.Relays)), preference, Usable, rate})
+		id := fmt.Sprint("r", len(input.Relays))
+		input.Relays = append(input.Relays, Relay{ID: id, Preference: preference, Condition: Usable, LinkRate: rate, Domain: id})
 	}
 }
 

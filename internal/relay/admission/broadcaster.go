@@ -3,7 +3,6 @@ package admission
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/relay/ledger"
@@ -147,15 +146,3 @@ func (c *Controller) GetParentFullness() (isFull, isExhausted bool) {
 // LargeSubscriptionShare of the link is the rate from which a few subscriptions that are admitted together could
 // overbook it.
 const LargeSubscriptionShare = 0.05
-
-// PickGatewayFallbacks is PickFallbacks for a broadcaster, which should first try two other central relays.
-func (c *Controller) PickGatewayFallbacks() (urls []string) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for attempt := 0; attempt < 4*FallbackCount && len(urls) < FallbackCount-1; attempt++ {
-		if p := c.cluster.gateways[0].draw(c.random); p != nil && !slices.Contains(urls, p.GetResumeURL()) {
-			urls = append(urls, p.GetResumeURL())
-		}
-	}
-	return c.appendFallbacks(urls)
-}

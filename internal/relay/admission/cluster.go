@@ -73,8 +73,10 @@ type cluster struct {
 	regionEdges  []*peer
 	silentIDs    []string
 
-	// By size of reserve, without the central relays unless there are too few others.
-	fallbacks, regionFallbacks pool
+	// See indexFallbacks.
+	fallbacks, regionFallbacks, centralFallbacks pool
+	hasFallbackDomains                           bool // the pool fallbacks spans several failure domains
+	reserveShare                                 float64
 
 	loadsAt       time.Time
 	spill         [spillPoolCount]pool // by capacity for newcomers
@@ -127,28 +129,14 @@ func (c *Controller) SetView(view *topology.View) {
 // indexPeers sets what follows from the view alone: the peers' limits, and the pools of fallbacks.
 func (c *Controller) indexPeers(fleet ledger.Fleet) {
 	k := &c.cluster
-	outsideCount := len(k.peers)
-	for _, p := range k.peers {
-		if p.Tier == topology.TierCentral {
-			outsideCount--
-		}
-	}
-	k.regionEdges = nil
-	k.fallbacks.reset()
-	clear(k.fallbackURLs)
-	k.regionFallbacks.reset()
+	k.regionEdges, k.reserveShare = nil, fleet.ReserveShare
 	for _, p := range k.peers {
 		p.shares, p.hasLoad = ledger.GetShares(p.Tier, fleet), false
-		p.isRegionEdge = c.getSpillIndex(p) == spillRegion
-		if p.Tier != topology.TierCentral || outsideCount < FallbackCount {
-			k.fallbacks.add(p, p.EgressRate*fleet.ReserveShare)
-			k.fallbackURLs[p.GetResumeURL()] = true
-		}
-		if p.isRegionEdge {
+		if p.isRegionEdge = c.getSpillIndex(p) == spillRegion; p.isRegionEdge {
 			k.regionEdges = append(k.regionEdges, p)
-			k.regionFallbacks.add(p, p.EgressRate*fleet.ReserveShare)
 		}
 	}
+	k.indexFallbacks()
 }
 
 // removeChangedPeers keeps the peers whose entry view shares with the previous view. Every relay applies

@@ -1,8 +1,16 @@
 package admission
 
 import (
+	"math"
 	"math/rand/v2"
 	"sort"
+)
+
+const (
+	// rankIneligible excludes a peer from pool.drawBest.
+	rankIneligible = math.MaxInt
+	// quickDrawCount draws usually find a peer of rank 0, and so spare a scan of the pool.
+	quickDrawCount = 4
 )
 
 // pool draws peers at random in proportion to a weight.
@@ -41,19 +49,36 @@ func (p *pool) drawOther(random *rand.Rand, tag Tag) *peer {
 
 // drawMatching is draw among the peers for which isEligible holds.
 func (p *pool) drawMatching(random *rand.Rand, isEligible func(*peer) bool) *peer {
-	drawn := p.draw(random)
-	if drawn == nil || isEligible(drawn) {
-		return drawn
-	}
-	var others pool
-	previousTotal := 0.0
-	for index, member := range p.peers {
+	return p.drawBest(random, func(member *peer) int {
 		if isEligible(member) {
-			others.add(member, p.totals[index]-previousTotal)
+			return 0
 		}
-		previousTotal = p.totals[index]
+		return rankIneligible
+	})
+}
+
+// drawBest is draw among the peers with the lowest rank, which is at least 0.
+func (p *pool) drawBest(random *rand.Rand, rank func(*peer) int) (best *peer) {
+	for range min(quickDrawCount, len(p.peers)) {
+		if drawn := p.draw(random); rank(drawn) == 0 {
+			return drawn
+		}
 	}
-	return others.draw(random)
+	bestRank, bestTotal, previousTotal := rankIneligible-1, 0.0, 0.0
+	for index, member := range p.peers {
+		weight, memberRank := p.totals[index]-previousTotal, rank(member)
+		previousTotal = p.totals[index]
+		if memberRank > bestRank {
+			continue
+		}
+		if memberRank < bestRank {
+			bestRank, bestTotal = memberRank, 0
+		}
+		if bestTotal += weight; random.Float64()*bestTotal <= weight {
+			best = member
+		}
+	}
+	return best
 }
 
 // drawWithinBudget draws a peer and charges cost to the budget. A budget below cost succeeds in proportion.

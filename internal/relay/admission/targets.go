@@ -9,13 +9,6 @@ import (
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
-const (
-	// FallbackCount is the number of relays named to each client.
-	FallbackCount = 3
-	// fallbackCoverage is how many times its own link a region's reserves must hold for all fallbacks to stay in it.
-	fallbackCoverage = 1.5
-)
-
 // Tag is a hash of a relay's ID, by which a resume ticket names its issuer. It is never 0. Two relays may share one.
 type Tag uint16
 
@@ -188,43 +181,4 @@ func (c *Controller) findEntryURL(resumeURL string) string {
 		}
 	}
 	return resumeURL
-}
-
-// PickFallbacks draws a client's fallbacks in proportion to the other relays'
-// reserves, within the region as far as its reserves suffice.
-func (c *Controller) PickFallbacks() []string {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.appendFallbacks(make([]string, 0, FallbackCount))
-}
-
-func (c *Controller) appendFallbacks(urls []string) []string {
-	k := &c.cluster
-	for attempt := 0; attempt < 4*FallbackCount && len(urls) < min(FallbackCount, len(k.peers)); attempt++ {
-		source := &k.fallbacks
-		if attempt == 0 && c.random.Float64()*fallbackCoverage*c.self.EgressRate < k.regionFallbacks.getTotal() {
-			source = &k.regionFallbacks
-		}
-		if p := source.draw(c.random); p != nil && !slices.Contains(urls, p.GetResumeURL()) {
-			if urls = append(urls, p.GetResumeURL()); len(urls) == FallbackCount {
-				urls[FallbackCount-1] = p.PublicURL // for a client whose network blocks the resume port
-			}
-		}
-	}
-	if count := len(urls); count > 0 && count < FallbackCount { // the last relay is then named with both ports
-		if entryURL := c.findEntryURL(urls[count-1]); entryURL != urls[count-1] {
-			urls = append(urls, entryURL)
-		}
-	}
-	return urls
-}
-
-// AreFallbacksUsable reports whether urls is still as good as what PickFallbacks would return.
-func (c *Controller) AreFallbacksUsable(urls []string) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if len(urls) == 0 {
-		return len(c.cluster.peers) == 0
-	}
-	return c.cluster.fallbackURLs[urls[0]]
 }

@@ -3,6 +3,7 @@ package hls
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"sort"
 	"strconv"
@@ -16,6 +17,8 @@ const (
 	// holderCount is the number of relays at which a player that can fail over has its playlists.
 	holderCount     = 3
 	holderSeparator = "-"
+	// maxDrawCount draws precede a scan of a pool.
+	maxDrawCount = 8
 )
 
 // pool draws relays in proportion to their link rates.
@@ -32,19 +35,30 @@ func (p *pool) add(node *topology.Node) {
 	p.nodes, p.totals = append(p.nodes, node), append(p.totals, total)
 }
 
-// draw returns the relay that seed selects, or the next one that is not excluded, or nil.
-func (p *pool) draw(seed uint64, excluded ...*topology.Node) *topology.Node {
+// draw returns a relay by seed that is not in holders, and shares the fewest risks with them. It returns nil if there
+// is no other.
+func (p *pool) draw(seed uint64, holders ...*topology.Node) (best *topology.Node) {
 	if p == nil || len(p.nodes) == 0 {
 		return nil
 	}
-	start := sort.SearchFloat64s(p.totals, float64(topology.MixHash(seed)>>11)/(1<<53)*p.totals[len(p.totals)-1])
-	for offset := range p.nodes {
-		node := p.nodes[(start+offset)%len(p.nodes)]
-		if !slices.ContainsFunc(excluded, func(other *topology.Node) bool { return other != nil && other.ID == node.ID }) {
-			return node
+	var start int
+	bestCount := math.MaxInt
+	consider := func(node *topology.Node) {
+		isHolder := slices.ContainsFunc(holders, func(holder *topology.Node) bool { return holder.ID == node.ID })
+		if count := node.CountSharedRisks(holders...); !isHolder && count < bestCount {
+			best, bestCount = node, count
 		}
 	}
-	return nil
+	// A scan alone would give a whole domain's share to the relay that follows it.
+	for attempt := 0; attempt < maxDrawCount && bestCount > 0; attempt++ {
+		seed = topology.MixHash(seed + 1)
+		start = sort.SearchFloat64s(p.totals, float64(seed>>11)/(1<<53)*p.totals[len(p.totals)-1])
+		consider(p.nodes[start])
+	}
+	for offset := 1; offset < len(p.nodes) && bestCount > 0; offset++ {
+		consider(p.nodes[(start+offset)%len(p.nodes)])
+	}
+	return best
 }
 
 // relayIndex is one view's relays, arranged for choosing the holders of playlists. Its draws depend only
@@ -157,6 +171,7 @@ func (r *relayIndex) chooseHolders(self *topology.Node, c claim, viaHash string)
 
 // drawHolders extends nodes to holderCount, as far as there are owned relays. Half of the sessions have their first
 // redundant holder in the region: one region's reserves and cores alone cannot take a failed relay's viewers.
+// Every other holder is in a further failure domain, if there is one.
 func (r *relayIndex) drawHolders(sessionID uint64, nodes []*topology.Node) []*topology.Node {
 	for len(nodes) < holderCount {
 		var node *topology.Node
@@ -164,7 +179,15 @@ func (r *relayIndex) drawHolders(sessionID uint64, nodes []*topology.Node) []*to
 		if len(nodes) == 1 && sessionID%2 == 0 {
 			node = r.regions[nodes[0].Region].draw(seed, nodes...)
 		}
-		if node = cmp.Or(node, r.edges.draw(seed, nodes...), r.owned.draw(seed, nodes...)); node == nil {
+		if node == nil {
+			node = r.edges.draw(seed, nodes...)
+		}
+		// Only a central relay is in another domain than the edges of a single region.
+		isLast := len(nodes) == holderCount-1
+		if node == nil || isLast && len(r.regions) == 1 && node.CountSharedRisks(nodes...) >= len(nodes) {
+			node = r.owned.draw(seed, nodes...)
+		}
+		if node == nil {
 			break
 		}
 		nodes = append(nodes, node)
