@@ -54,6 +54,7 @@ func (k *Keys) IsInFuture(issuedAt int64, now time.Time) bool {
 type claims struct {
 	jwt.RegisteredClaims
 	Epoch      uint32 `json:"epoch,omitempty"`
+	LaterCount uint32 `json:"later,omitempty"` // see Grant.LaterEpochCount
 	Show       uint32 `json:"show,omitempty"`
 	AddedShard int    `json:"shard,omitempty"`
 	Bitrate    uint64 `json:"bitrate,omitempty"` // see PublishRight
@@ -149,12 +150,17 @@ func GetRequestToken(request *http.Request) string {
 	return request.URL.Query().Get("token")
 }
 
-// Grant is the directory's permission to write one epoch of a stream. It does
-// not expire: it is fenced by a higher epoch.
+// EpochRangeSize is the most epochs that one grant covers. See journal/epoch-ranges.md.
+const EpochRangeSize = 256
+
+// Grant is the directory's permission to write a range of epochs of a stream. It does
+// not expire: it is fenced by a higher epoch, and by the end of one of its own.
 type Grant struct {
 	Stream string
-	Epoch  uint32
-	Show   uint32 // ID of the show that was open, or next, when the grant was issued
+	// Epoch is the first of the range, and LaterEpochCount more follow it.
+	Epoch, LaterEpochCount uint32
+
+	Show uint32 // ID of the show that was open, or next, when the grant was issued
 	// AddedShard stores the epoch, or is 0 for the shard that the stream had when the cluster was created.
 	// A node whose view lacks an addition therefore cannot send the epoch to the wrong shard.
 	AddedShard int
@@ -163,6 +169,12 @@ type Grant struct {
 	ReservedBitrate uint64
 	TokenExtension
 }
+
+// GetLastEpoch returns the highest epoch that g covers.
+func (g *Grant) GetLastEpoch() uint32 { return g.Epoch + g.LaterEpochCount }
+
+// HasEpoch reports whether g covers epoch.
+func (g *Grant) HasEpoch(epoch uint32) bool { return g.Epoch <= epoch && epoch <= g.GetLastEpoch() }
 
 // TokenExtension lets a grant that continues a running broadcast be attached with a publish token that has expired.
 type TokenExtension struct {
@@ -187,6 +199,7 @@ func (k *Keys) SignGrant(grant Grant) (string, error) {
 	return signClaims(k.grantPrivate[0], scopeGrant, grant.Stream, claims{
 		Epoch: grant.Epoch, Show: grant.Show, AddedShard: grant.AddedShard, Headroom: grant.Headroom,
 		ReservedBitrate: grant.ReservedBitrate, TokenExtension: grant.TokenExtension,
+		LaterCount: grant.LaterEpochCount,
 	})
 }
 
@@ -204,7 +217,7 @@ func (k *Keys) VerifyGrant(encoded string) (Grant, error) {
 	}
 	grant := Grant{
 		Stream: c.Subject, Epoch: c.Epoch, Show: c.Show, AddedShard: c.AddedShard, Headroom: c.Headroom,
-		ReservedBitrate: c.ReservedBitrate, TokenExtension: c.TokenExtension,
+		ReservedBitrate: c.ReservedBitrate, TokenExtension: c.TokenExtension, LaterEpochCount: c.LaterCount,
 	}
 	k.verifiedGrants.add(encoded, grant)
 	return grant, nil

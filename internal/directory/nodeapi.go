@@ -123,12 +123,20 @@ func (t *term) handleOpen(ctx context.Context, peer auth.Identity, request *prot
 		return nil, err
 	}
 	open := &state.Open{Stream: request.Stream, TokenIssuedAt: issuedAt, NamesShow: true}
+	t.mutex.Lock()
+	open.EpochCount = t.tracker.SelectEpochCount(t.state, request, t.getElapsed())
+	t.mutex.Unlock()
 	result, err := t.commit(ctx, state.Command{Open: open})
 	if err != nil {
 		return nil, err
 	}
 	t.metrics.opens.Inc()
-	return t.signGrant(auth.Grant{Stream: request.Stream, Epoch: result.Epoch, Show: result.Show, TokenExtension: extension}, false)
+	grant := auth.Grant{
+		Stream: request.Stream, Epoch: result.Epoch, LaterEpochCount: result.LastEpoch - result.Epoch,
+		Show: result.Show, TokenExtension: extension,
+	}
+	grant.TokenBitrate = auth.PeekPublishRight(request.Token).Bitrate
+	return t.signGrant(grant, false)
 }
 
 func (t *term) handleRenew(_ context.Context, _ auth.Identity, request *protocol.RenewRequest) (any, error) {

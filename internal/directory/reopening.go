@@ -15,7 +15,7 @@ import (
 const tokenExtension = 10 * time.Minute
 
 // authorizeOpen returns the issue time of the request's token. That token's expiry does not apply to the broadcaster
-// that is on air, which needs an epoch for each change of its renditions.
+// that is on air, which needs another grant once it has used the epochs of its present one.
 func (t *term) authorizeOpen(peer auth.Identity, request *protocol.OpenRequest) (issuedAt int64, extension auth.TokenExtension, err error) {
 	if request.PreviousGrant != "" {
 		right, tokenErr := t.keys.VerifyExpiredPublishToken(request.Token, request.Stream)
@@ -23,7 +23,7 @@ func (t *term) authorizeOpen(peer auth.Identity, request *protocol.OpenRequest) 
 			err = errors.Join(topology.ErrRevoked, tokenErr)
 		} else if err = t.checkOnAir(request); err == nil {
 			extendedUntil := t.getGatewayTime().Add(tokenExtension).Unix()
-			return right.IssuedAt.Unix(), auth.TokenExtension{ExtendedUntil: extendedUntil, TokenBitrate: right.Bitrate}, nil
+			return right.IssuedAt.Unix(), auth.TokenExtension{ExtendedUntil: extendedUntil}, nil
 		}
 		if auth.IsPublishTokenExpired(request.Token) {
 			return 0, extension, err
@@ -56,10 +56,12 @@ func (t *term) checkOnAir(request *protocol.OpenRequest) error {
 	end := t.tracker.FindStreamEnd(t.state, request.Stream, t.getElapsed())
 	endedEpoch := max(end.EndedEpoch, t.state.Terminated[request.Stream].Epoch)
 	// Unused grants are ignored only after an outage, since each of them restarts the show's timeout.
-	isLatest := previous.Epoch == t.state.Streams[request.Stream].Epoch || end.IsAfterOutage && end.IsComplete && previous.Epoch == end.LastEpoch
+	isLastStored := end.IsAfterOutage && end.IsComplete && previous.HasEpoch(end.LastEpoch)
+	isLatest := previous.HasEpoch(t.state.Streams[request.Stream].Epoch) || isLastStored
 	switch {
-	case previous.Epoch < max(reportedEpoch, show.Epoch, t.state.GetGrantedShow(request.Stream), endedEpoch+1):
-	case previous.Epoch == reportedEpoch,
+	case previous.GetLastEpoch() < max(reportedEpoch, show.Epoch):
+	case previous.Epoch < max(t.state.GetGrantedShow(request.Stream), endedEpoch+1):
+	case previous.HasEpoch(reportedEpoch),
 		reportedEpoch == 0 && isShowOpen && !end.IsPending && isLatest:
 		return nil
 	case isShowOpen:

@@ -9,6 +9,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/directory/admin"
+	"github.com/vokalo-live/vokalo/internal/directory/protocol"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -29,7 +30,7 @@ func TestOnlyTheBroadcasterOnAirReopensWithAnExpiredToken(t *testing.T) {
 	}
 	requireRefusal := func(name, token, previousGrant string) {
 		t.Helper()
-		if _, err := relay.ReopenBroadcast(t.Context(), "shop", token, previousGrant); !errors.Is(err, topology.ErrRevoked) {
+		if _, err := relay.reopenBroadcast(t.Context(), "shop", token, previousGrant); !errors.Is(err, topology.ErrRevoked) {
 			t.Errorf("%s: error is %v, expected ErrRevoked", name, err)
 		}
 	}
@@ -39,7 +40,7 @@ func TestOnlyTheBroadcasterOnAirReopensWithAnExpiredToken(t *testing.T) {
 	origin.report.Store(&topology.Report{Streams: []topology.StreamReport{{Stream: "shop", Epoch: 3}}})
 	waitUntil(t, "the stream is live", func() bool { stream, _ := cluster.admin.GetStream(t.Context(), "shop"); return stream.Open })
 	for _, token := range []string{jwt, compact} {
-		encoded, err := relay.ReopenBroadcast(t.Context(), "shop", token, onAir)
+		encoded, err := relay.reopenBroadcast(t.Context(), "shop", token, onAir)
 		requireNoError(t, err)
 		grant, err := cluster.loadKeys(topology.RoleDirectory).VerifyGrant(encoded)
 		if err != nil || grant.ExtendedUntil <= time.Now().Unix() || grant.TokenBitrate != right.Bitrate {
@@ -50,7 +51,7 @@ func TestOnlyTheBroadcasterOnAirReopensWithAnExpiredToken(t *testing.T) {
 	requireRefusal("superseded epoch, without a report", jwt, superseded)
 	shortContext, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 	defer cancel()
-	if _, err := relay.ReopenBroadcast(shortContext, "shop", jwt, onAir); err == nil {
+	if _, err := relay.reopenBroadcast(shortContext, "shop", jwt, onAir); err == nil {
 		t.Error("without a report, a token that is older than the latest got a grant")
 	}
 	requireRefusal("no previous grant", jwt, "")
@@ -68,11 +69,11 @@ func TestOpenShowReopensWithAnExpiredTokenWhileNoOriginReportsIt(t *testing.T) {
 	previousGrant, err := relay.OpenBroadcast(t.Context(), "shop", relay.publishToken)
 	requireNoError(t, err)
 	cluster.interruptShow(cluster.startOrigin("a", 0), 2, topology.Report{})
-	_, err = relay.ReopenBroadcast(t.Context(), "shop", expiredToken, previousGrant)
+	_, err = relay.reopenBroadcast(t.Context(), "shop", expiredToken, previousGrant)
 	requireNoError(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 	defer cancel()
-	if _, err := relay.ReopenBroadcast(ctx, "shop", expiredToken, previousGrant); err == nil {
+	if _, err := relay.reopenBroadcast(ctx, "shop", expiredToken, previousGrant); err == nil {
 		t.Error("without a report, an epoch that a later grant may have superseded got another")
 	}
 }
@@ -87,12 +88,12 @@ func TestExpiredTokenDoesNotReopenAShowWhoseEndIsStored(t *testing.T) {
 	waitUntil(t, "the origin is asked for the end", func() bool { return slices.Contains(origin.GetInputlessShows(), "shop") })
 	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 	defer cancel()
-	if _, err := relay.ReopenBroadcast(ctx, "shop", expiredToken, previousGrant); err == nil {
+	if _, err := relay.reopenBroadcast(ctx, "shop", expiredToken, previousGrant); err == nil {
 		t.Fatal("the expired token got a grant before the origin had looked up the end")
 	}
 	origin.report.Store(&topology.Report{StoredEnds: map[string]topology.StoredEnd{"shop": {LastEpoch: 2, EndedEpoch: 2}}})
 	waitUntil(t, "the expired token is refused", func() bool {
-		_, err := relay.ReopenBroadcast(t.Context(), "shop", expiredToken, previousGrant)
+		_, err := relay.reopenBroadcast(t.Context(), "shop", expiredToken, previousGrant)
 		if err == nil {
 			t.Fatal("the expired token got a grant after the end of its show")
 		}
@@ -110,7 +111,7 @@ func TestExpiredTokenDoesNotReopenAShowWhileItsHallsAreDown(t *testing.T) {
 	waitUntil(t, "the show is open", func() bool { stream, _ := cluster.admin.GetStream(t.Context(), "shop"); return stream.Open })
 	origin.stop() // before it has reported an end
 	waitUntil(t, "the origin is down", func() bool { return cluster.getStatus().Tiers["origin"].LiveCount == 0 })
-	if _, err := relay.ReopenBroadcast(t.Context(), "shop", cluster.signExpiredToken(relay), previousGrant); err == nil {
+	if _, err := relay.reopenBroadcast(t.Context(), "shop", cluster.signExpiredToken(relay), previousGrant); err == nil {
 		t.Skip("expected failure: the expired token got a grant, although no hall had answered whether the show has ended")
 	}
 }
@@ -138,7 +139,7 @@ func TestUnusedGrantDoesNotPreventAReopeningWithAnExpiredToken(t *testing.T) {
 	cluster.startOrigin("b", 0).report.Store(&report)
 	expiredToken := cluster.signExpiredToken(relay)
 	waitUntil(t, "the expired token gets a grant", func() bool {
-		_, err := relay.ReopenBroadcast(t.Context(), "shop", expiredToken, previousGrant)
+		_, err := relay.reopenBroadcast(t.Context(), "shop", expiredToken, previousGrant)
 		return err == nil
 	})
 }
@@ -152,7 +153,7 @@ func TestExtensionFollowsATicketClockThatIsAhead(t *testing.T) {
 	cluster.startOrigin("a", 0).report.Store(&topology.Report{Streams: []topology.StreamReport{{Stream: "shop", Epoch: 2}}})
 	expiredToken, keys := cluster.signExpiredToken(relay), cluster.loadKeys(topology.RoleDirectory)
 	waitUntil(t, "an extension lasts beyond the ticket clock", func() bool {
-		encoded, _ := relay.ReopenBroadcast(t.Context(), "shop", expiredToken, previousGrant)
+		encoded, _ := relay.reopenBroadcast(t.Context(), "shop", expiredToken, previousGrant)
 		grant, err := keys.VerifyGrant(encoded)
 		return err == nil && grant.ExtendedUntil > ticketTime.Unix()
 	})
@@ -181,4 +182,10 @@ func (c *testCluster) interruptShow(origin *testNode, epoch uint32, finalReport 
 		time.Sleep(time.Second) // and marks it
 		return getState() == admin.StreamInterrupted
 	})
+}
+
+func (n *testNode) reopenBroadcast(ctx context.Context, stream, token, previousGrant string) (string, error) {
+	request := protocol.NewOpenRequest(stream, token)
+	request.PreviousGrant = previousGrant
+	return n.RequestGrant(ctx, request)
 }

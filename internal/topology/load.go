@@ -62,6 +62,8 @@ type Report struct {
 	UpgradeFree float64 `json:"upgrade_free,omitempty"`
 
 	Checkpoint *CheckpointReport `json:"checkpoint,omitempty"` // of an origin
+	// AcceptsEpochRanges is set by an origin that opens every epoch of a grant. Release 0001eadc opens only the first.
+	AcceptsEpochRanges bool `json:"epoch_ranges,omitempty"`
 
 	WallTime int64   `json:"wall_time,omitempty"` // Unix milliseconds
 	Faults   []Fault `json:"faults,omitempty"`

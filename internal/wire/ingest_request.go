@@ -25,6 +25,8 @@ const (
 	grantHeader         = "Vokalo-Grant"
 	broadcastHeader     = "Vokalo-Broadcast"
 	previousGrantHeader = "Vokalo-Previous-Grant"
+	// previousTicketHeader is not the parameter ticket, by which release 0001eadc would resume the previous epoch.
+	previousTicketHeader = "Vokalo-Previous-Ticket"
 	// backfillHeader replaces grantHeader, so that release 5e76e0c refuses the request instead of putting the epoch on air.
 	backfillHeader = "Vokalo-Backfill"
 )
@@ -33,6 +35,8 @@ const (
 type IngestGrant struct {
 	Epoch uint32 `json:"epoch"`
 	Grant string `json:"grant"`
+	// LastEpoch ends the grant's range, which starts at Epoch. Release 0001eadc omits it.
+	LastEpoch uint32 `json:"last_epoch,omitempty"`
 }
 
 // IngestRequest is a broadcaster's request to attach, resume or follow a handoff.
@@ -41,7 +45,7 @@ type IngestRequest struct {
 	Stream    string
 	Token     string // publish token
 	Grant     string
-	Broadcast segment.Broadcast // Epoch is ignored: the grant names it
+	Broadcast segment.Broadcast // Epoch is one of the grant's, or 0 for its first
 	Ticket    string            // the latest queue or resume ticket
 	Pinned    bool              // do not redirect
 	Handoff   HandoffReason     // set when following a handoff
@@ -51,6 +55,10 @@ type IngestRequest struct {
 	IsBackfill bool
 	// PreviousGrant, in a request for a grant, is that of the broadcaster's epoch on air. Token may then have expired.
 	PreviousGrant string
+	// AcceptsRange, in a request for a grant, asks for a range of epochs instead of one.
+	AcceptsRange bool
+	// PreviousTicket is a resume ticket of an earlier epoch of Grant. It replaces Token.
+	PreviousTicket string
 }
 
 // LadderTerms relates an epoch's renditions to those of the same show's other epochs.
@@ -84,6 +92,12 @@ func (r *IngestRequest) FormatTarget() string {
 	}
 	if r.Hops != 0 {
 		query.Set("hops", strconv.Itoa(r.Hops))
+	}
+	if r.AcceptsRange && r.Grant == "" {
+		query.Set("range", "1")
+	}
+	if r.Broadcast.Epoch != 0 {
+		query.Set("epoch", strconv.FormatUint(uint64(r.Broadcast.Epoch), 10))
 	}
 	if r.Ladder.AcceptLower {
 		query.Set("lower", "1")
@@ -126,6 +140,9 @@ func (r *IngestRequest) NewHTTPRequest(location string) (*http.Request, error) {
 	request.Header.Set("Upgrade", IngestProtocol)
 	request.Header.Set(r.getGrantHeader(), r.Grant)
 	request.Header.Set(broadcastHeader, string(description))
+	if r.PreviousTicket != "" {
+		request.Header.Set(previousTicketHeader, r.PreviousTicket)
+	}
 	return request, err
 }
 
@@ -139,6 +156,7 @@ func (r *IngestRequest) getGrantHeader() string {
 // ingestParameters lists every query parameter of an IngestRequest.
 var ingestParameters = []string{
 	"token", "ticket", "pin", "handoff", "hops", "lower", "full_bitrate", "continues", "withdraw", "ended_age_ms",
+	"range", "epoch",
 }
 
 // ParseIngestRequest validates and decodes a request for stream, except for its
@@ -166,6 +184,8 @@ func ParseIngestRequest(stream string, request *http.Request) (IngestRequest, er
 		IsWithdrawal:  parseNumber("withdraw", 1) == 1,
 		EndedInputAge: time.Duration(parseNumber("ended_age_ms", math.MaxUint32)) * time.Millisecond,
 	}
+	parsed.AcceptsRange = parseNumber("range", 1) == 1
+	epoch := uint32(parseNumber("epoch", math.MaxUint32))
 	if err != nil {
 		return IngestRequest{}, err
 	}
@@ -185,5 +205,6 @@ func ParseIngestRequest(stream string, request *http.Request) (IngestRequest, er
 	if err := json.Unmarshal([]byte(request.Header.Get(broadcastHeader)), &parsed.Broadcast); err != nil {
 		return IngestRequest{}, fmt.Errorf("header %s is not a JSON description of the broadcast: %w", broadcastHeader, err)
 	}
+	parsed.Broadcast.Epoch, parsed.PreviousTicket = epoch, request.Header.Get(previousTicketHeader)
 	return parsed, parsed.Broadcast.Validate()
 }

@@ -93,15 +93,14 @@ func (a *Agent) ReportNow() {
 
 // OpenBroadcast commits the stream's next epoch and returns its signed grant. It waits through a leader change.
 func (a *Agent) OpenBroadcast(ctx context.Context, stream, token string) (string, error) {
-	return a.ReopenBroadcast(ctx, stream, token, "")
+	return a.RequestGrant(ctx, protocol.NewOpenRequest(stream, token))
 }
 
-// ReopenBroadcast is OpenBroadcast with wire.IngestRequest.PreviousGrant.
-func (a *Agent) ReopenBroadcast(ctx context.Context, stream, token, previousGrant string) (string, error) {
+// RequestGrant is OpenBroadcast for any request.
+func (a *Agent) RequestGrant(ctx context.Context, request protocol.OpenRequest) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	request, reply := protocol.NewOpenRequest(stream, token), protocol.OpenReply{}
-	request.PreviousGrant = previousGrant
+	var reply protocol.OpenReply
 	err := a.client.callLeader(ctx, protocol.PathOpen, request, &reply)
 	if refusal, ok := errors.AsType[*RefusalError](err); ok && refusal.StatusCode == http.StatusGone {
 		return "", topology.ErrRevoked

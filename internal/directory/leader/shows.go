@@ -207,6 +207,8 @@ func (t *Tracker) PlanShows(
 		}
 		if isAdopted {
 			update.Adopted[name] = input.epoch
+		} else if used := max(input.epoch, input.endedEpoch); used > stream.GetLatestEpoch() && used <= stream.Epoch {
+			update.Adopted[name] = used
 		}
 		if change.Type != "" {
 			change.Stream, change.Time = name, wallTime
@@ -266,7 +268,7 @@ func (s showSituation) findEvent() state.Event {
 	case !s.isOpen:
 	case endedEpoch >= s.show.Epoch && endedEpoch == s.terminatedEpoch:
 		return makeEvent(state.EventEnded, state.ReasonOperator, endedEpoch)
-	case endedEpoch >= s.show.Epoch && s.backfillEpoch >= s.stream.Epoch: // a later grant begins the next show, which must not wait
+	case endedEpoch >= s.show.Epoch && s.backfillEpoch >= s.stream.GetLatestEpoch(): // a later grant begins the next show, which must not wait
 	case endedEpoch >= s.show.Epoch:
 		return makeEvent(state.EventEnded, state.ReasonPublisher, endedEpoch)
 	case s.isLive && isOtherShowOnAir:

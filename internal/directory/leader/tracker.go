@@ -108,6 +108,7 @@ type Tracker struct {
 	idle, settled  bool
 	loads          loadIndex
 	headroomClaims headroomClaims
+	rangeLimiter   rangeLimiter
 
 	// hasPredecessor: a node has shown that the cluster has had another directory, or a later leader.
 	hasPredecessor bool

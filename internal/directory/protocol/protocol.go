@@ -153,6 +153,8 @@ type OpenRequest struct {
 	TokenIssuedAt int64 `json:"issued"`
 	// PreviousGrant is wire.IngestRequest.PreviousGrant. Release 547cd82 ignores it.
 	PreviousGrant string `json:"previous_grant,omitempty"`
+	// AcceptsRange is wire.IngestRequest.AcceptsRange. Release 0001eadc ignores it.
+	AcceptsRange bool `json:"accepts_range,omitempty"`
 }
 
 // NewOpenRequest returns the request for a broadcaster with token.

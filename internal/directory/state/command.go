@@ -118,12 +118,14 @@ func (m *Maintenance) IsEmpty() bool {
 	return nodeCount+len(m.Moves)+len(m.IdleStreams)+m.AddedShard == 0 && m.Recovery == nil && hasNoVersion
 }
 
-// Open issues a stream's next epoch. A repeated request uses up another epoch, which is harmless.
+// Open issues a stream's next epochs. A repeated request uses up further ones, which is harmless.
 type Open struct {
 	Stream        string `json:"stream"`
 	TokenIssuedAt int64  `json:"issued"` // Unix seconds
 	// NamesShow is absent only from log entries of the first release, which must apply as they did then.
 	NamesShow bool `json:"show,omitempty"`
+	// EpochCount, unless 0, asks for a range of up to that many epochs instead of one. It needs Version4.
+	EpochCount uint32 `json:"count,omitempty"`
 }
 
 // End terminates a stream's current epoch.
@@ -144,6 +146,8 @@ type Result struct {
 	Err   error
 	Epoch uint32 // of Open, End and DeleteRecordings
 	Show  uint32 // of Open
+	// LastEpoch ends the range of an Open, which starts at Epoch.
+	LastEpoch uint32
 	// IsRepeat: this is the result of an earlier command with the same RequestID.
 	IsRepeat bool
 }
@@ -169,6 +173,7 @@ func (s *State) applyChange(command Command) (result Result) {
 	case command.Open != nil:
 		result.Epoch, result.Err = s.openStream(*command.Open)
 		result.Show = s.GetGrantedShow(command.Open.Stream)
+		result.LastEpoch = s.Streams[command.Open.Stream].Epoch
 	case command.UpdateShows != nil:
 		s.updateShows(command.UpdateShows)
 	case command.RecordDelivery != nil:

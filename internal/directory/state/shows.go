@@ -92,8 +92,8 @@ type ShowUpdate struct {
 	// Receivers are the keys of the leader's webhooks. A new one gets the events from this update on,
 	// and from Version3 those that a removed one has not had.
 	Receivers []string `json:"receivers,omitempty"`
-	// Adopted has the epochs that are on air under grants of an earlier directory. EndsAdoption clears State.IsAdopting.
-	// Both need State.IsUpgraded.
+	// Adopted has the epochs above Stream.GetLatestEpoch that the origins report: later ones of a range, or those under
+	// grants of an earlier directory. EndsAdoption clears State.IsAdopting. Both need State.IsUpgraded.
 	Adopted      map[string]uint32 `json:"adopted,omitempty"`
 	EndsAdoption bool              `json:"ends_adoption,omitempty"`
 	// SavesEvents adds the queued events to the checkpoint. It needs Version3.
@@ -172,7 +172,7 @@ func (s *State) updateShows(update *ShowUpdate) {
 	s.setReceivers(update.Receivers)
 	for name, epoch := range update.Adopted {
 		stream, _ := s.findStream(name)
-		stream.Epoch = max(stream.Epoch, epoch)
+		stream.recordUsedEpoch(epoch)
 		s.Streams[name] = stream
 	}
 	s.IsAdopting = s.IsAdopting && !update.EndsAdoption
@@ -216,7 +216,7 @@ func (s *State) changeShow(change ShowChange) bool {
 		if change.Reason == ReasonTimeout && change.GrantedEpoch != stream.Epoch {
 			return false
 		}
-		stream.Show = max(change.Show, change.Epoch) + 1
+		stream.Show = max(change.Show, stream.findFencedEpoch(change.Epoch)) + 1
 		delete(s.Shows, change.Stream)
 	default:
 		return false

@@ -44,7 +44,9 @@ func (n *Node) IsActivated() bool { return n.Incarnation != 0 }
 
 // Stream is what the directory keeps of a stream until it is forgotten. Times are Unix seconds.
 type Stream struct {
-	Epoch uint32 `json:"e"`
+	// Epoch is the highest that a grant covers. The last UnusedCount of that grant are not known to have been used.
+	Epoch       uint32 `json:"e"`
+	UnusedCount uint32 `json:"c,omitempty"`
 	// TokenIssuedAt is the latest issue time among the publish tokens that opened the stream.
 	TokenIssuedAt int64 `json:"t,omitempty"`
 	// RevokedAt invalidates the publish tokens issued up to and including it.
@@ -97,6 +99,8 @@ type State struct {
 	// EpochFloor is the highest epoch of any forgotten stream. A stream without a record continues above it.
 	EpochFloor uint32 `json:"epoch_floor,omitempty"`
 	OpenCount  uint64 `json:"open_count,omitempty"`
+	// HasEpochRanges: an Open has asked for a range of epochs, so every origin accepts those. It needs Version4.
+	HasEpochRanges bool `json:"epoch_ranges,omitempty"`
 	// InheritedEpochBound is at least every epoch that an earlier directory of the cluster has issued.
 	InheritedEpochBound uint32 `json:"inherited_epoch_bound,omitempty"`
 

@@ -63,14 +63,17 @@ func (s *State) openStream(open Open) (uint32, error) {
 		return 0, fmt.Errorf("%w: stream %q has used all epochs", ErrInvalid, open.Stream)
 	}
 	s.OpenCount++
-	stream.Epoch, stream.OpenNumber = s.selectNextEpoch(open.Stream, stream.Epoch), s.OpenCount
+	s.HasEpochRanges = s.HasEpochRanges || open.EpochCount > 0
+	firstEpoch := s.selectNextEpoch(open.Stream, stream.Epoch)
+	stream.UnusedCount = s.limitEpochCount(open.Stream, firstEpoch, open.EpochCount) - 1
+	stream.Epoch, stream.OpenNumber = firstEpoch+stream.UnusedCount, s.OpenCount
 	stream.TokenIssuedAt = max(stream.TokenIssuedAt, open.TokenIssuedAt)
 	if open.NamesShow && stream.Show == 0 {
-		stream.Show = stream.Epoch
+		stream.Show = firstEpoch
 	}
 	s.Streams[open.Stream] = stream
 	s.raiseEpochBound(stream.Epoch)
-	return stream.Epoch, nil
+	return firstEpoch, nil
 }
 
 // GetGrantedShow returns the show of a stream's next grant. That follows an operator's end at once, before the
@@ -86,6 +89,8 @@ func (s *State) GetGrantedShow(name string) uint32 {
 func (s *State) GetUsedEpoch(name string, epoch uint32) uint32 {
 	if used := s.Streams[name].UsedEpoch; used != 0 && epoch == s.InheritedEpochBound {
 		return used
+	} else if stream := s.Streams[name]; epoch == stream.Epoch {
+		return stream.GetLatestEpoch()
 	}
 	return epoch
 }
@@ -99,7 +104,7 @@ func (s *State) endStream(end End) (uint32, error) {
 		return 0, fmt.Errorf("%w: stream %q", ErrNotFound, end.Stream)
 	}
 	if stream.Epoch < s.InheritedEpochBound && s.HasVersion(Version3) {
-		stream.UsedEpoch = stream.Epoch
+		stream.UsedEpoch, stream.UnusedCount = stream.GetLatestEpoch(), 0
 	}
 	stream.Epoch = max(stream.Epoch, s.InheritedEpochBound)
 	if end.RevokeAt != 0 {

@@ -10,10 +10,12 @@ const (
 	baseVersion = 1
 	// Version2 is that of the release 547cd82.
 	Version2 = 2
-	// Version3 is that of the release after it.
+	// Version3 is that of the release 0001eadc.
 	Version3 = 3
+	// Version4 is that of the release after it.
+	Version4 = 4
 	// LatestVersion is the highest State.Version that this build implements.
-	LatestVersion = Version3
+	LatestVersion = Version4
 )
 
 // IsUpgraded reports whether every replica implements Version2.
@@ -33,6 +35,8 @@ func (s *State) CheckVersion(command Command) error {
 // getRequiredVersion returns the lowest version that has every field of c, other than Upgrade.
 func (c Command) getRequiredVersion() int {
 	switch {
+	case c.Open != nil && c.Open.EpochCount != 0:
+		return Version4
 	case c.Request != nil || c.Inherit != nil || c.BoundIssueTimes != 0 || c.Withdraw != nil && c.Withdraw.At != 0,
 		c.UpdateShows != nil && c.UpdateShows.SavesEvents:
 		return Version3

@@ -119,9 +119,9 @@ func (a *directoryAgent) startCall(request any, timeout time.Duration, done func
 	a.repeatCall(call)
 }
 
-// OpenBroadcast implements forwarding.Directory.
-func (a *directoryAgent) OpenBroadcast(stream, token, _ string, timeout time.Duration, done func(string, error)) {
-	a.startCall(protocol.NewOpenRequest(stream, token), timeout, done)
+// RequestGrant implements forwarding.Directory.
+func (a *directoryAgent) RequestGrant(request protocol.OpenRequest, timeout time.Duration, done func(string, error)) {
+	a.startCall(request, timeout, done)
 }
 
 // RenewGrant implements forwarding.Directory.

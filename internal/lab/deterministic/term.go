@@ -120,11 +120,15 @@ func (c *directoryCall) Receive(message model.Message) {
 			c.sendReply(directoryReply{err: err})
 			return
 		}
-		t.commit(state.Command{Open: &state.Open{Stream: request.Stream, TokenIssuedAt: request.TokenIssuedAt, NamesShow: true}}, func(result state.Result) {
-			if result.Err == nil {
-				t.sim.checkGrant(request.Stream, result.Epoch)
+		open := &state.Open{Stream: request.Stream, TokenIssuedAt: request.TokenIssuedAt, NamesShow: true}
+		open.EpochCount = t.tracker.SelectEpochCount(t.state, &request, t.getElapsed())
+		t.commit(state.Command{Open: open}, func(result state.Result) {
+			grant := auth.Grant{Stream: request.Stream, Epoch: result.Epoch, Show: result.Show}
+			grant.LaterEpochCount = result.LastEpoch - result.Epoch
+			for epoch := result.Epoch; result.Err == nil && epoch <= result.LastEpoch; epoch++ {
+				t.sim.checkGrant(request.Stream, epoch)
 			}
-			c.sendGrant(t, auth.Grant{Stream: request.Stream, Epoch: result.Epoch, Show: result.Show}, false, result.Err)
+			c.sendGrant(t, grant, false, result.Err)
 		})
 	case protocol.RenewRequest:
 		grant, err := t.sim.keys.directory.VerifyGrant(request.Grant)

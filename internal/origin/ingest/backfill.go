@@ -15,7 +15,7 @@ func (t *table) openBackfill(request *attachment, now time.Time) wire.OpenResult
 	if epoch <= stream.refusedEpoch {
 		return wire.OpenResult{Outcome: wire.OpenSuperseded, Message: describeFence(stream, epoch)}
 	}
-	if epoch > stream.lowestEpoch && !request.isResume {
+	if epoch > stream.lowestEpoch && !request.isResume && !request.canSkipAir() {
 		return wire.OpenResult{Outcome: wire.OpenInvalid, Message: fmt.Sprintf("epoch %d of stream %q has not been on air, and its backfill has no valid resume ticket", epoch, stream.name)}
 	}
 	if epoch >= stream.lowestEpoch {
@@ -23,6 +23,9 @@ func (t *table) openBackfill(request *attachment, now time.Time) wire.OpenResult
 			return *refusal
 		}
 		t.fenceBelow(stream, epoch, wire.StateInterrupted, now) // as its records do after a restart
+		if request.isLaterEpoch() && !request.isResume && stream.Broadcast.Epoch != epoch {
+			stream.unadmittedEpoch = epoch
+		}
 	}
 	request.state, stream.backfills = attachmentAccepted, append(stream.backfills, request)
 	return wire.OpenResult{Outcome: wire.OpenAccepted}

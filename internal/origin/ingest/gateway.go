@@ -39,6 +39,7 @@ type attachment struct {
 	stream    *streamState
 	broadcast segment.Broadcast
 	show      uint32 // see auth.Grant
+	grant     epochRange
 	ladder    wire.LadderTerms
 	// Wire bytes per second: as declared, of the renditions that it cannot start without, and after an upgrade (or 0).
 	rate, minimumRate, fullRate float64
@@ -160,7 +161,7 @@ func (g *Gateway) handleOpen(request wire.Open) {
 		isResume: request.Resume, isAdmitted: request.Resume, arrivedAt: request.ArrivedAt, headroom: grant.Headroom,
 		cutter: segment.NewCutter(request.Broadcast), isBackfill: request.IsBackfill, isTakeover: grant.ReservedBitrate > 0,
 	}
-	opened.minimumRate = opened.rate
+	opened.minimumRate, opened.grant = opened.rate, epochRange{grant.Epoch, grant.GetLastEpoch()}
 	if request.Ladder.AcceptLower {
 		opened.minimumRate = budget.ComputeIngestCost(&segment.Broadcast{Renditions: request.Broadcast.Renditions[:1]})
 	}
@@ -187,8 +188,8 @@ func (h *Hall) verifyOpen(request wire.Open) (auth.Grant, error) {
 	if err := errors.Join(segment.ValidateStreamName(grant.Stream), request.Broadcast.Validate()); err != nil {
 		return grant, err
 	}
-	if request.Broadcast.Epoch != grant.Epoch {
-		return grant, fmt.Errorf("the broadcast has epoch %d, and its grant has epoch %d", request.Broadcast.Epoch, grant.Epoch)
+	if epoch := request.Broadcast.Epoch; !grant.HasEpoch(epoch) {
+		return grant, fmt.Errorf("the grant covers epochs %d to %d, and not %d", grant.Epoch, grant.GetLastEpoch(), epoch)
 	}
 	if h.options.GetView() != nil {
 		if shard := h.listAssignments(grant.Stream).ResolveShard(grant.AddedShard); shard != h.options.Node.Shard {

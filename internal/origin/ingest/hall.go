@@ -253,7 +253,7 @@ func (h *Hall) FillReport(report *topology.Report, includeStreams bool) {
 	report.Limit, report.GatewayRate, report.Broadcasters = ingestShare*h.capacity.ingressRate, reserved.rate, reserved.count
 	report.AckBacklog, report.ReserveFree = h.capacity.disk.unsyncedCount, max(h.capacity.ingressRate-reserved.rate, 0)
 	freeRate, _ := h.capacity.getFreeRate(h.options.Now(), reserved, broadcastLoad{reserved.count + 1, max(reserved.rate, 1)}, ingestShare)
-	report.Free = max(freeRate, 0)
+	report.Free, report.AcceptsEpochRanges = max(freeRate, 0), true
 	if h.capacity.disk.isBehind(h.options.Now()) {
 		report.Faults = append(report.Faults, topology.Fault{Kind: topology.FaultDiskSlow, Detail: "has a disk that does not keep up with its writes"})
 	}

@@ -78,6 +78,13 @@ func readSummary(index Index, stream store.StreamID) (summary storedSummary, err
 	if summary.endedEpoch, err = findEndMarker(index, stream, epoch); err != nil {
 		return summary, err
 	}
+	// Every epoch of a grant that names an ended show has the corrected ID, however far back that end is.
+	corrections, err := index.List(history.NewKey(stream, epoch, history.ShowIndex).Range(), 1)
+	if err != nil {
+		return summary, err
+	} else if len(corrections) > 0 && corrections[0].HasDigest() {
+		summary.endedEpoch = max(summary.endedEpoch, uint32(corrections[0].Digest)-1)
+	}
 	if summary.last, err = findLastSequence(index, stream); err != nil {
 		return summary, err
 	}

@@ -17,8 +17,9 @@ import (
 // of any playlist in its live cache.
 const maxInterruption = time.Hour
 
-// maxDiscontinuityStep is the most by which a playlist can raise its discontinuity number. A restore raises epochs by more.
-const maxDiscontinuityStep = 256
+// maxDiscontinuityStep is the most by which a reconnect raises the discontinuity number, which costs a playlist one tag
+// for each step. A range of epochs or a restore raises the epoch by more.
+const maxDiscontinuityStep = 16
 
 // confirmationDelay is the expected maximum from the acceptance of a takeover until its gateway puts it on air.
 const confirmationDelay = timing.RetransmissionDelay

@@ -31,6 +31,7 @@ type streamState struct {
 	opening         []*attachment    // their Open waits for isLoaded
 	lowestEpoch     uint32           // every lower one is fenced
 	refusedEpoch    uint32           // the highest that an operator or a conflict has ended, or 0; see refuseBackfills
+	unadmittedEpoch uint32           // the highest that only a backfill has opened, whose ticket must not pass admission
 	endedEpoch      uint32           // the highest that reached wire.StateEnded and was not attached again, or 0
 	lastStored      segment.Sequence // the highest durable segment of the highest epoch that has one, or 0
 	lastAnnounced   segment.Sequence // the highest wire.Close.LastUnacked
@@ -120,6 +121,10 @@ func (t *table) open(request *attachment, now time.Time) wire.OpenResult {
 	}
 	request.startedAt = now.Add(-request.ladder.EndedInputAge)
 	refusal := checkEpoch(request)
+	if epoch := request.broadcast.Epoch; refusal == nil && epoch == stream.unadmittedEpoch {
+		message := fmt.Sprintf("epoch %d of stream %q is only stored", epoch, stream.name)
+		refusal = &wire.OpenResult{Outcome: wire.OpenSuperseded, Message: message}
+	}
 	if refusal == nil && !t.hadReservation(request, now) {
 		refusal = t.checkCapacity(request, now)
 	}
@@ -178,7 +183,10 @@ func checkEpoch(request *attachment) *wire.OpenResult {
 	switch {
 	case broadcast.Epoch < stream.lowestEpoch:
 		return &wire.OpenResult{Outcome: wire.OpenSuperseded, Message: describeFence(stream, broadcast.Epoch)}
-	case request.isEarly() && request.ladder.Continues < stream.lowestEpoch: // a change of ladder must not undo a takeover
+	case request.followsEndOfGrant():
+		message := fmt.Sprintf("the end of epoch %d of stream %q has fenced its grant", stream.endedEpoch, stream.name)
+		return &wire.OpenResult{Outcome: wire.OpenSuperseded, Message: message}
+	case request.undoesTakeover():
 		return &wire.OpenResult{Outcome: wire.OpenSuperseded, Message: describeFence(stream, request.ladder.Continues)}
 	case request.followsLaterBroadcast():
 		message := fmt.Sprintf("epoch %d of stream %q began while this broadcast, whose input has ended, was waiting", stream.Broadcast.Epoch, stream.name)

@@ -4,13 +4,14 @@ import (
 	"math"
 	"slices"
 
+	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/origin/history"
 	"github.com/vokalo-live/vokalo/internal/origin/store"
 	"github.com/vokalo-live/vokalo/internal/segment"
 )
 
 // showSearchSpan epochs after that of a backfill are searched for the end of its show.
-const showSearchSpan = 64
+const showSearchSpan = 64 * auth.EpochRangeSize
 
 // deferBackfillLocked reports whether the answer to opened waits: until the hall knows the operator's ends, and then
 // for checkShowLocked.
@@ -54,7 +55,7 @@ func (h *Hall) checkShowLocked(backfill *attachment) bool {
 	}
 	backfill.checkedEpoch = endedEpoch
 	h.options.Store.ReadIndex(func(index Index) {
-		isEarlierShow := h.hasShowEndedBefore(index, stream.id, epoch, endedEpoch)
+		isEarlierShow := backfill.grant.last < endedEpoch && h.hasShowEndedBefore(index, stream.id, epoch, endedEpoch)
 		h.mutex.Lock()
 		defer h.mutex.Unlock()
 		if !isEarlierShow && backfill.state != attachmentStopped {

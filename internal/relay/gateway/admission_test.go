@@ -13,6 +13,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/client"
 	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/directory/protocol"
 	"github.com/vokalo-live/vokalo/internal/relay/gateway/forwarding"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/topology"
@@ -27,7 +28,7 @@ type rawConnection struct {
 }
 
 func (c *testCluster) makeRequest(stream string) wire.IngestRequest {
-	grant, err := (&testDirectory{cluster: c}).ReopenBroadcast(c.t.Context(), stream, "", "")
+	grant, err := (&testDirectory{cluster: c}).RequestGrant(c.t.Context(), protocol.OpenRequest{Stream: stream})
 	requireNoError(c.t, err)
 	return wire.IngestRequest{Stream: stream, Token: c.signToken(stream), Grant: grant, Broadcast: segment.Broadcast{Format: "raw", Renditions: testRenditions}}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/vokalo-live/vokalo/internal/budget"
+	"github.com/vokalo-live/vokalo/internal/directory/protocol"
 	"github.com/vokalo-live/vokalo/internal/platform/rawio"
 	"github.com/vokalo-live/vokalo/internal/relay/gateway/forwarding"
 	"github.com/vokalo-live/vokalo/internal/topology"
@@ -28,7 +29,7 @@ const Pattern = wire.IngestPattern
 type Directory interface {
 	GetView() *topology.View
 	WatchChanges() <-chan struct{}
-	ReopenBroadcast(ctx context.Context, stream, token, previousGrant string) (grant string, err error)
+	RequestGrant(ctx context.Context, request protocol.OpenRequest) (grant string, err error)
 	AuthorizePublisher(ctx context.Context, stream, token string) *wire.Refusal
 	RenewGrant(ctx context.Context, grant string) (string, error)
 }
@@ -104,8 +105,10 @@ func (g *Gateway) addWorker() (done func()) {
 // asynchronousDirectory implements forwarding.Directory.
 type asynchronousDirectory struct{ Directory }
 
-func (d asynchronousDirectory) OpenBroadcast(stream, token, previousGrant string, timeout time.Duration, done func(string, error)) {
-	go callWithTimeout(timeout, func(ctx context.Context) { done(d.Directory.ReopenBroadcast(ctx, stream, token, previousGrant)) })
+func (d asynchronousDirectory) RequestGrant(
+	request protocol.OpenRequest, timeout time.Duration, done func(string, error),
+) {
+	go callWithTimeout(timeout, func(ctx context.Context) { done(d.Directory.RequestGrant(ctx, request)) })
 }
 
 func (d asynchronousDirectory) RenewGrant(grant string, timeout time.Duration, done func(string, error)) {

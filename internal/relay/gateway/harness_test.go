@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/directory/protocol"
 	"github.com/vokalo-live/vokalo/internal/origin"
 	"github.com/vokalo-live/vokalo/internal/origin/store/storetest"
 	"github.com/vokalo-live/vokalo/internal/relay/gateway"
@@ -118,15 +119,21 @@ func (d *testDirectory) AuthorizePublisher(_ context.Context, stream, token stri
 	return nil
 }
 
-func (d *testDirectory) ReopenBroadcast(_ context.Context, stream, _, _ string) (string, error) {
+func (d *testDirectory) RequestGrant(_ context.Context, request protocol.OpenRequest) (string, error) {
+	stream := request.Stream
 	c := d.cluster
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.directoryErr != nil {
 		return "", c.directoryErr
 	}
-	c.epochs[stream]++
-	return c.keys[topology.RoleDirectory].SignGrant(auth.Grant{Stream: stream, Epoch: c.epochs[stream]})
+	grant := auth.Grant{Stream: stream, Epoch: c.epochs[stream] + 1}
+	if request.AcceptsRange {
+		grant.LaterEpochCount = testRangeSize - 1
+	}
+	grant.TokenBitrate = auth.PeekPublishRight(request.Token).Bitrate
+	c.epochs[stream] = grant.GetLastEpoch()
+	return c.keys[topology.RoleDirectory].SignGrant(grant)
 }
 
 // testCapacity admits everything unless decide is set.

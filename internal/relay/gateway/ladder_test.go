@@ -88,7 +88,7 @@ func (c *testCluster) waitForEndMarker(stream string) {
 	waitUntil(t, "the origin records the end", func() bool {
 		listing, err := reader.ListBroadcasts(t.Context(), stream, 0)
 		requireNoError(t, err)
-		return listing.Broadcasts[0].Ended
+		return len(listing.Broadcasts) > 0 && listing.Broadcasts[0].Ended
 	})
 }
 

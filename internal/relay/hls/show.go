@@ -3,6 +3,7 @@ package hls
 import (
 	"slices"
 
+	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
@@ -11,7 +12,7 @@ import (
 // A feed, a viewer's session and a CDN's URL each belong to one show of their stream.
 
 // maxEpochLead is how far a ticket's epoch may be ahead of a relay's status. A ticket has only its low bits.
-const maxEpochLead = 1024
+const maxEpochLead = 32 * auth.EpochRangeSize
 
 // maxAnchorCount bounds ladderHistory, since a broadcaster chooses its renditions' names.
 const maxAnchorCount = 256

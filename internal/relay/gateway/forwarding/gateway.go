@@ -20,6 +20,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/diagnosis"
+	"github.com/vokalo-live/vokalo/internal/directory/protocol"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -31,7 +32,7 @@ const maxSessionsPerStream = 8
 // and need not be called after timeout.
 type Directory interface {
 	GetView() *topology.View
-	OpenBroadcast(stream, token, previousGrant string, timeout time.Duration, done func(grant string, err error))
+	RequestGrant(request protocol.OpenRequest, timeout time.Duration, done func(grant string, err error))
 	RenewGrant(grant string, timeout time.Duration, done func(grant string, err error))
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/budget"
+	"github.com/vokalo-live/vokalo/internal/directory/protocol"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -66,6 +67,7 @@ type Exchange struct {
 	isResume         bool
 	previousTag      uint16 // see Request.PreviousTag
 	hasHeadroom      bool   // the grant limits the bitrates
+	isLaterEpoch     bool   // not the first of its grant
 	isTokenUnchecked bool   // it has expired, so the directory decides by the previous grant
 	waited           time.Duration
 	early            time.Duration
@@ -159,17 +161,17 @@ func (e *Exchange) start(now time.Time) *Response {
 		}
 		// This commits the stream's next epoch. The grant fences nobody until it is attached.
 		e.setPhase(now, phaseGranting)
-		g.environment.Directory.OpenBroadcast(request.Stream, request.Token, request.PreviousGrant, grantTimeout, e.setDirectoryAnswer)
+		open := protocol.NewOpenRequest(request.Stream, request.Token)
+		open.PreviousGrant, open.AcceptsRange = request.PreviousGrant, request.AcceptsRange
+		g.environment.Directory.RequestGrant(open, grantTimeout, e.setDirectoryAnswer)
 		return nil
 	}
 	if refusal := checkTermination(view, request.Stream, request.Broadcast.Epoch, request.IsBackfill); refusal != nil {
 		return e.refuse(refusal.Code, refusal)
 	}
-	if !e.hasHeadroom || e.isResume || e.waited == 0 && e.isWithinReservation(request.Grant) {
+	if !e.needsRenewal() {
 		return e.startAttachment(now, request.Grant)
 	}
-	// A takeover that is queued or declares more gets the present headroom, which the directory then withholds from
-	// other streams. Without the directory, the one in its grant applies.
 	e.setPhase(now, phaseRenewing)
 	g.environment.Directory.RenewGrant(request.Grant, renewTimeout, e.setDirectoryAnswer)
 	return nil
@@ -194,7 +196,7 @@ func (e *Exchange) finishGrant(now time.Time, answer *directoryAnswer) *Response
 		}
 		return e.refuseAsUnavailable(errNoDirectory)
 	}
-	return &Response{Grant: &wire.IngestGrant{Epoch: grant.Epoch, Grant: answer.grant}}
+	return &Response{Grant: &wire.IngestGrant{Epoch: grant.Epoch, LastEpoch: grant.GetLastEpoch(), Grant: answer.grant}}
 }
 
 // startAttachment reserves capacity at this relay and shows originGrant to the halls. It returns nil if they decide.

@@ -39,6 +39,9 @@ func (e *Exchange) isWithinReservation(encodedGrant string) bool {
 	if e.isResume {
 		return false
 	}
+	if previous := e.findPreviousBroadcast(); previous != nil {
+		return e.request.Broadcast.SumBitrates() <= previous.SumBitrates()
+	}
 	grant, err := e.gateway.options.Keys.VerifyGrant(encodedGrant)
 	return err == nil && e.request.Broadcast.SumBitrates() <= grant.ReservedBitrate
 }

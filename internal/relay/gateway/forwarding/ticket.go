@@ -37,9 +37,15 @@ func (s *Session) signResumeTicket(keys *auth.Keys, relayTag uint16, now time.Ti
 
 // IsResumeTicket reports whether encoded was issued to an admitted broadcaster of stream. It does not authenticate a request.
 func IsResumeTicket(keys *auth.Keys, encoded, stream string, now time.Time) bool {
+	_, isValid := verifyStreamTicket(keys, encoded, stream, now)
+	return isValid
+}
+
+// verifyStreamTicket checks the second signature of a resume ticket.
+func verifyStreamTicket(keys *auth.Keys, encoded, stream string, now time.Time) (ticket auth.Ticket, isValid bool) {
 	_, streamTicket, _ := strings.Cut(encoded, ticketSeparator)
 	ticket, err := keys.VerifyTicket(streamTicket, getQueueSubject(stream), now)
-	return err == nil && ticket.Kind == auth.TicketBroadcastResume
+	return ticket, err == nil && ticket.Kind == auth.TicketBroadcastResume
 }
 
 func (g *Gateway) makeSessionRecord(s *Session, now time.Time) wire.IngestSession {
@@ -58,16 +64,18 @@ func (g *Gateway) makeSessionRecord(s *Session, now time.Time) wire.IngestSessio
 func (e *Exchange) authenticate() error {
 	keys, request := e.gateway.options.Keys, &e.request
 	var extension auth.TokenExtension
+	hasPreviousTicket := false
 	if request.Grant != "" {
 		grantTicket, _, _ := strings.Cut(request.Ticket, ticketSeparator)
 		ticket, err := keys.VerifyTicket(grantTicket, getResumeSubject(request.Stream, request.Grant, request.Broadcast), e.receivedAt)
-		if err == nil && ticket.Kind == auth.TicketBroadcastResume {
+		isOfEpoch := request.Broadcast.Epoch == 0 || request.Broadcast.Epoch == uint32(ticket.Session)
+		if err == nil && ticket.Kind == auth.TicketBroadcastResume && isOfEpoch {
 			e.isResume, e.addedShard, request.Broadcast.Epoch = true, int(ticket.Session>>32), uint32(ticket.Session)
 			e.previousTag = ticket.Epoch
 			return nil
 		} else if errors.Is(err, auth.ErrNoTicketKey) {
 			return err
-		} else if request.IsBackfill && request.Ticket == "" {
+		} else if request.IsBackfill && request.Ticket == "" && request.PreviousTicket == "" {
 			// One whose ticket has expired, or lost its key, needs its token. The halls check that its epoch has been on air.
 			return errors.New("a backfill needs a resume ticket of its grant")
 		}
@@ -78,11 +86,11 @@ func (e *Exchange) authenticate() error {
 		if grant.Stream != request.Stream {
 			return fmt.Errorf("the grant is for stream %q, not %q", grant.Stream, request.Stream)
 		}
-		request.Broadcast.Epoch, e.addedShard, e.hasHeadroom = grant.Epoch, grant.AddedShard, grant.Headroom != auth.Headroom{}
-		extension = grant.TokenExtension
-	}
-	if request.Grant != "" && request.Ladder.Continues >= request.Broadcast.Epoch {
-		return fmt.Errorf("the grant has epoch %d, and cannot continue epoch %d", request.Broadcast.Epoch, request.Ladder.Continues)
+		if err := e.selectEpoch(&grant); err != nil {
+			return err
+		}
+		e.addedShard, e.hasHeadroom = grant.AddedShard, grant.Headroom != auth.Headroom{}
+		extension, hasPreviousTicket = grant.TokenExtension, e.hasPreviousTicket(&grant)
 	}
 	request.Handoff = ""
 	if ticket, err := keys.VerifyTicket(request.Ticket, getQueueSubject(request.Stream), e.receivedAt); err == nil && ticket.Kind == auth.TicketQueue {
@@ -90,6 +98,8 @@ func (e *Exchange) authenticate() error {
 	}
 	right, err := keys.VerifyPublishToken(request.Token, request.Stream)
 	switch {
+	case err != nil && hasPreviousTicket:
+		right.Bitrate, err = extension.TokenBitrate, nil
 	case err == nil || !auth.IsPublishTokenExpired(request.Token):
 	case extension.ExtendedUntil > keys.GetTokenTime(e.receivedAt).Unix():
 		right.Bitrate, err = extension.TokenBitrate, nil
