@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"time"
@@ -39,7 +40,7 @@ func newDemoCommand() *cobra.Command {
 				return markCannotRun(err)
 			}
 			fmt.Fprintf(options.Progress, "\nPlots: %s\n\n", filepath.Join(options.OutputDirectory, report.HTMLFile))
-			return judgeRun(command, []string{options.OutputDirectory})
+			return judgeRun(command, []string{options.OutputDirectory}, io.Discard)
 		},
 	}
 	command.Flags().StringVar(&options.OutputDirectory, "output", "", "directory for "+report.HTMLFile+" and the node logs (default: a new temporary one)")

@@ -56,7 +56,7 @@ func newSimulateCommand() *cobra.Command {
 				fmt.Fprintf(command.OutOrStdout(), "Saved this host's records in %s. Judge the run with: vokalo verify DIR_OF_HOST_0 DIR_OF_HOST_1 ...\n", options.OutputDirectory)
 				return nil
 			}
-			return judgeRun(command, []string{options.OutputDirectory})
+			return judgeRun(command, []string{options.OutputDirectory}, command.OutOrStdout())
 		},
 	}
 	command.SetFlagErrorFunc(func(_ *cobra.Command, err error) error { return markCannotRun(err) })

@@ -106,6 +106,16 @@ func (n *Node) GetUsage() Usage {
 	return n.usage
 }
 
+// GetProcessID returns the ID of the node's running or paused process.
+func (n *Node) GetProcessID() (processID int, hasProcess bool) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.process == nil {
+		return 0, false
+	}
+	return n.process.command.Process.Pid, true
+}
+
 // Start starts the node's process, unless it has one. Output is appended to its log.
 func (n *Node) Start() error {
 	n.mutex.Lock()

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/vokalo-live/vokalo/internal/lab/breakdown"
 	"github.com/vokalo-live/vokalo/internal/lab/verify"
 )
 
@@ -28,7 +29,7 @@ var pageSource string
 var pageTemplate = template.Must(template.New("page").Parse(pageSource))
 
 // WriteFiles writes report.json, report.html and plot.svg (the main plot) into directory.
-func WriteFiles(directory string, verdict *verify.Report) error {
+func WriteFiles(directory string, verdict *verify.Report, tables ...breakdown.Table) error {
 	data, err := json.MarshalIndent(verdict, "", " ")
 	if err != nil {
 		return fmt.Errorf("encode %s: %w", JSONFile, err)
@@ -41,6 +42,7 @@ func WriteFiles(directory string, verdict *verify.Report) error {
 	err = pageTemplate.Execute(&page, map[string]any{
 		"Report": verdict, "Outcome": getOutcome(verdict), "Reasons": listReasons(verdict), "Plots": plots,
 		"Promises": listPromiseRows(verdict), "Metrics": listMetricRows(verdict), "Notes": listNotes(verdict),
+		"Tables": tables,
 	})
 	if err != nil {
 		return fmt.Errorf("render %s: %w", HTMLFile, err)

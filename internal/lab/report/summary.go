@@ -9,6 +9,7 @@ import (
 	"strings"
 	"text/tabwriter"
 
+	"github.com/vokalo-live/vokalo/internal/lab/breakdown"
 	"github.com/vokalo-live/vokalo/internal/lab/verify"
 )
 
@@ -80,6 +81,20 @@ func listNotes(verdict *verify.Report) []string {
 		notes = append(notes, "Links were not shaped with traffic control.")
 	}
 	return notes
+}
+
+// PrintTables writes tables as Markdown with aligned columns, which reads in a terminal and in a document.
+func PrintTables(output io.Writer, tables []breakdown.Table) {
+	for _, table := range tables {
+		fmt.Fprintf(output, "%s:\n\n", table.Title)
+		writer := tabwriter.NewWriter(output, 0, 0, 1, ' ', 0)
+		separator := slices.Repeat([]string{"---"}, len(table.Columns))
+		for _, cells := range slices.Concat([][]string{table.Columns, separator}, table.Rows) {
+			fmt.Fprintf(writer, "| %s |\n", strings.Join(cells, "\t| "))
+		}
+		fmt.Fprintln(writer)
+		writer.Flush()
+	}
 }
 
 // PrintSummary writes the verdict on each promise, the metrics, the reasons for a failure, and the outcome.

@@ -1,12 +1,8 @@
 package simulate
 
 import (
-	"compress/gzip"
 	"context"
-	"encoding/json"
-	"errors"
 	"log/slog"
-	"os"
 	"sync"
 	"time"
 
@@ -16,7 +12,6 @@ import (
 )
 
 const (
-	sampleInterval = time.Second
 	// sampleTimeout lets the admin client pass over one silent replica.
 	sampleTimeout = 2 * time.Second
 	// observeTimeout bounds how long a fault waits for the directory's fresh answer.
@@ -51,19 +46,9 @@ func newMonitor(c *cluster.Cluster, clock runClock, logger *slog.Logger) *monito
 	return &monitor{cluster: c, clock: clock, logger: logger, holders: map[string][]admin.Holder{}}
 }
 
-// recordSamples writes one JSON line a second to a gzip file until ctx ends.
+// recordSamples writes the directory's answers to path until ctx ends.
 func (m *monitor) recordSamples(ctx context.Context, path string) error {
-	file, err := os.Create(path)
-	if err != nil {
-		return err
-	}
-	compressor, _ := gzip.NewWriterLevel(file, gzip.BestSpeed)
-	encoder := json.NewEncoder(compressor)
-	for next := time.Duration(0); err == nil && m.clock.waitUntil(ctx, next); next = m.clock.getElapsed().Truncate(sampleInterval) + sampleInterval {
-		// The flush makes the file readable while the run goes on.
-		err = errors.Join(encoder.Encode(m.takeSample(ctx)), compressor.Flush())
-	}
-	return errors.Join(err, compressor.Close(), file.Close())
+	return writeSamples(ctx, m.clock, path, func() sample { return m.takeSample(ctx) })
 }
 
 func (m *monitor) takeSample(ctx context.Context) sample {

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/vokalo-live/vokalo/internal/directory/autoscale/provider"
+	"github.com/vokalo-live/vokalo/internal/lab/breakdown"
 	"github.com/vokalo-live/vokalo/internal/lab/cluster"
 	"github.com/vokalo-live/vokalo/internal/lab/cluster/network"
 	"github.com/vokalo-live/vokalo/internal/lab/report"
@@ -18,14 +19,14 @@ import (
 // Files of the output directory that serve debugging and not the verdict.
 const (
 	logDirectoryName = "logs"
-	sampleFileName   = "samples.jsonl.gz"
+	sampleFileName   = breakdown.NodeSampleFile
 	usageFileName    = "usage.csv"
 )
 
 // outputPatterns matches the files of an earlier run that could be taken for this one's.
 var outputPatterns = []string{
 	logDirectoryName + "/*.log", sampleFileName, usageFileName, report.JSONFile, report.HTMLFile, report.PlotFile,
-	"host-[0-9]*.json", "clients-[0-9]*.gob.gz", "readback-[0-9]*.gob.gz",
+	"host-[0-9]*.json", "host-samples-[0-9]*.jsonl.gz", "clients-[0-9]*.gob.gz", "readback-[0-9]*.gob.gz",
 }
 
 func (r *run) describeNode(spec cluster.Spec) verify.Node {

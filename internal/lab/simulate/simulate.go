@@ -223,6 +223,7 @@ func (r *run) runLoad(ctx context.Context) (map[string]linkCounters, error) {
 	var events []verify.FaultEvent
 	group.Go(func() { events = r.injector.runFaults(background) })
 	group.Go(func() { r.printProgress(background) })
+	group.Go(func() { r.addError(r.recordHostSamples(background)) })
 	group.Go(func() { r.addError(r.measureSiteBytes(background)) })
 	if r.Operate != nil {
 		group.Go(func() { r.Operate(background, r.cluster) })

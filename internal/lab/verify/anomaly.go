@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -65,6 +66,7 @@ func (v *Viewer) saveAnomaly(departure time.Duration) {
 	admission := v.history.Attachments[0].Span.From
 	// The segments owed to the viewer are those captured in this interval.
 	owed := interval{admission - SegmentDuration + 1, departure - DeliveryDeadline}
+	v.countInterruption(v.getNextCapture(), owed.To)
 	if owed.From > owed.To {
 		v.holes = nil
 	} else if !v.hasOnTime {
@@ -189,9 +191,9 @@ func (v *Viewer) countWithoutAllowance(owed interval) {
 	}
 	departure := owed.To + DeliveryDeadline
 	if missedCount > 0 {
-		v.shard.tally.Findings.addViolation(MissedSegment, missedCount, departure, func() Example {
-			return v.history.newExample("missed %d segments before this departure, from %s on (%s); %s",
-				missedCount, formatSequence(v.holes[0].Range.First), v.holes[0].Cause, reason)
+		v.shard.tally.Findings.addViolation(MissedSegment, missedCount, cmp.Or(v.firstMissDue, departure), func() Example {
+			return v.history.newExample("missed %d segments before its departure at %s, from %s on (%s); %s",
+				missedCount, formatTime(departure), formatSequence(v.holes[0].Range.First), v.holes[0].Cause, reason)
 		})
 	}
 	for _, entry := range v.rendition.falls {

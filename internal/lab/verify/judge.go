@@ -27,11 +27,13 @@ type Report struct {
 	Metrics    Metrics             `json:"metrics"`
 	Limits     []LimitResult       `json:"limits"`
 	// Problems lists the other reasons for a failure, such as a fault with no target.
-	Problems []string                `json:"problems"`
-	Examples map[Violation][]Example `json:"examples"`
-	Details  Details                 `json:"details"`
-	Faults   []FaultMark             `json:"faults"`
-	Timeline Timeline                `json:"timeline"`
+	Problems      []string                `json:"problems"`
+	Examples      map[Violation][]Example `json:"examples"`
+	Details       Details                 `json:"details"`
+	Faults        []FaultMark             `json:"faults"`
+	Timeline      Timeline                `json:"timeline"`
+	Interruptions []Interruption          `json:"interruptions,omitempty"`
+	Context       Context                 `json:"-"`
 }
 
 // LimitResult is one entry of the scenario's expect section and its outcome.
@@ -81,6 +83,7 @@ func Judge(directories ...string) (*Report, error) {
 	r.checkRemovals()
 	report.Timeline, report.Faults = r.buildTimeline(), r.listFaultMarks()
 	report.Metrics = r.computeMetrics(&report.Details)
+	report.Interruptions, report.Context = r.listInterruptions(), r.describeContext()
 	report.Limits = checkLimits(r.scenario.Expect, report.Metrics)
 	r.checkCompleteness(report.Timeline)
 	report.Void = r.checkMeasurement()

@@ -22,8 +22,9 @@ type tally struct {
 	Windows [][]int64
 	Seconds []secondTally
 
-	Relays    map[string]*relayUsage
-	Sightings []sighting
+	Relays        map[string]*relayUsage
+	Sightings     []sighting
+	Interruptions map[interruptionKey]int64
 	// Anomalies holds the viewers that only Judge can decide on.
 	Anomalies    []*anomaly
 	Broadcasters []*broadcasterRecord
@@ -177,6 +178,9 @@ func (t *tally) merge(other *tally) {
 		for _, entry := range entries {
 			usage.addOccupancy(entry)
 		}
+	}
+	for key, count := range other.Interruptions {
+		t.addInterruption(key, count)
 	}
 	t.Sightings = append(t.Sightings, other.Sightings...)
 	t.Anomalies = append(t.Anomalies, other.Anomalies...)

@@ -50,6 +50,8 @@ type Viewer struct {
 	lastOnTimeCapture time.Duration
 	// holes lists the sequences below lastOnTime that were not on time.
 	holes []hole
+	// firstMissDue is when the first segment that was not on time was due, or 0.
+	firstMissDue time.Duration
 	// pendingCause is why the sequences above lastOnTime were not on time.
 	pendingCause missCause
 	// sighting describes the current broadcast; its Stream is empty before the first.
@@ -296,8 +298,10 @@ func (v *Viewer) recordOnTime(segment Segment) {
 	// precedes the first on-time segment is owed if that is before the admission.
 	if v.hasOnTime && segment.Sequence != v.lastOnTime+1 {
 		v.addHole(v.lastOnTime+1, segment.Sequence-1)
+		v.countInterruption(v.getNextCapture(), segment.CapturedAt-SegmentDuration/2)
 	} else if !v.hasOnTime && segment.Sequence > 0 && v.history.isAdmitted() && segment.CapturedAt > v.history.Attachments[0].Span.From {
 		v.addHole(0, segment.Sequence-1)
+		v.countInterruption(0, segment.CapturedAt-SegmentDuration/2)
 	}
 	v.hasOnTime, v.lastOnTime, v.lastOnTimeCapture, v.pendingCause = true, segment.Sequence, segment.CapturedAt, 0
 }
