@@ -52,7 +52,7 @@ func (t *term) classifyStream(name string, total leader.StreamTotal, originless 
 		return admin.StreamInterrupted
 	case total.QueuedCount > 0:
 		return admin.StreamQueued
-	case show.IsInterrupted && t.tracker.GetEndedEpoch(name) < show.Epoch:
+	case show.IsInterrupted:
 		return admin.StreamInterrupted
 	}
 	return admin.StreamEnded

@@ -116,13 +116,13 @@ func TestExpiredTokenDoesNotReopenAShowWhileItsHallsAreDown(t *testing.T) {
 	}
 }
 
-func TestInterruptedShowIsListedAsEndedDuringItsBackfill(t *testing.T) {
+func TestInterruptedShowIsListedAsEndedAfterItsEndRecord(t *testing.T) {
 	cluster, relay := startShop(t)
 	_, err := relay.OpenBroadcast(t.Context(), "shop", relay.publishToken)
 	requireNoError(t, err)
 	origin := cluster.startOrigin("a", 0)
 	cluster.interruptShow(origin, 2, topology.Report{})
-	origin.report.Store(&topology.Report{EndedEpochs: map[string]uint32{"shop": 2}, AwaitedBackfills: []string{"shop"}})
+	origin.report.Store(&topology.Report{EndedEpochs: map[string]uint32{"shop": 2}})
 	waitUntil(t, "the stream has ended", func() bool {
 		stream, _ := cluster.admin.GetStream(t.Context(), "shop")
 		return stream.State == admin.StreamEnded

@@ -4,8 +4,9 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/origin/history"
@@ -122,61 +123,81 @@ func TestRestartedHallReportsTheStoredEndsOfOpenShows(t *testing.T) {
 	waitForEnds(map[string]topology.StoredEnd{"absent": {}, "shop": {LastEpoch: 1}})
 }
 
-func TestHallAwaitsABackfillUntilItCloses(t *testing.T) {
-	hall := newShard(t).startHall("a", storetest.NewDisk())
-	isAwaited := func() bool { return slices.Contains(hall.GetReport(true).AwaitedBackfills, "shop") }
-	ended := hall.dialIngest().open("shop", 1, wire.OpenAccepted)
-	ended.storeSegments(0, 2)
-	ended.Send(wire.Close{ID: ended.id, Ended: true, LastUnacked: segment.NewSequence(1, 2)})
-	backfill := ended.open("shop", 1, wire.OpenAccepted, func(request *wire.Open) { request.IsBackfill = true })
-	backfill.requireMissing(2, 1)
-	if !isAwaited() {
-		t.Error("the hall lacks a segment of the backfill, and does not await it")
+func (l *testLink) requireStoredEnd(id uint64) {
+	l.shard.t.Helper()
+	waitUntil(l.shard.t, "the hall answers the end", func() bool { return len(l.endResults) > 0 })
+	if result := <-l.endResults; result != (wire.EndResult{ID: id, IsStored: true}) {
+		l.shard.t.Fatalf("got %+v, expected a stored end of ID %d", result, id)
 	}
-	backfill.storeSegments(2, 3)
-	backfill.Send(wire.Close{ID: backfill.id})
-	waitUntil(t, "the hall awaits no backfill", func() bool { return !isAwaited() })
 }
 
-// This is a known issue: the directory sends stream.ended once no hall awaits a backfill.
-func TestHallAwaitsABackfillThatConnectsLate(t *testing.T) {
-	const connectDelay = 4 * time.Second
-	hall := newShard(t).startHall("a", storetest.NewDisk())
+func TestHallReportsABackfillThatConnectsAfterARestart(t *testing.T) {
+	shard := newShard(t)
+	hall := shard.startHall("a", storetest.NewDisk())
+	waitForRecording := func(missingCount int, hasGrown bool) {
+		t.Helper()
+		expected := topology.RecordingReport{Stream: "shop", Show: 1, Epoch: 1, MissingCount: missingCount, HasGrown: hasGrown}
+		waitUntil(t, fmt.Sprintf("the hall reports %+v", expected), func() bool {
+			return slices.ContainsFunc(hall.GetReport(true).Recordings, func(report topology.RecordingReport) bool {
+				report.GrowthAge = 0
+				return report == expected
+			})
+		})
+	}
 	ended := hall.dialIngest().open("shop", 1, wire.OpenAccepted)
 	ended.storeSegments(0, 2)
-	ended.Send(wire.Close{ID: ended.id, Ended: true, LastUnacked: segment.NewSequence(1, 2)})
-	waitUntil(t, "the hall reports the end", func() bool { return hall.GetReport(true).EndedEpochs["shop"] == 1 })
-	time.Sleep(connectDelay)
-	isAwaited := slices.Contains(hall.GetReport(true).AwaitedBackfills, "shop")
+	unacked := wire.IndexRanges{{First: 1, Count: 3}}
+	ended.Send(wire.Close{ID: ended.id, Ended: true, LastUnacked: segment.NewSequence(1, 3), Unacked: unacked})
+	ended.requireStoredEnd(ended.id)
+	waitForRecording(2, false)
+
+	hall = shard.startHall("a", hall.cutPower())
 	backfill := hall.dialIngest().open("shop", 1, wire.OpenAccepted, func(request *wire.Open) { request.IsBackfill = true })
-	backfill.requireMissing(2, 1)
+	waitForRecording(2, false)
 	backfill.storeSegments(2, 3)
-	if !isAwaited {
-		t.Skip("expected failure: the hall stored a segment after it had stopped awaiting the backfill")
-	}
+	waitForRecording(1, true)
+	backfill.storeSegments(3, 4)
+	waitForRecording(0, true)
 }
 
-// This is a known issue: a hall announces an end before it has stored it.
 func TestAnnouncedEndSurvivesAPowerLoss(t *testing.T) {
 	shard := newShard(t)
 	shard.InputlessShows = []string{"shop"}
 	hall := shard.startHall("a", storetest.NewDisk())
 	broadcast := hall.dialIngest().open("shop", 1, wire.OpenAccepted)
 	broadcast.storeSegments(0, 1)
-	resumeDisk := make(chan struct{})
-	defer close(resumeDisk)
+	diskResumed := make(chan struct{})
+	resumeDisk := sync.OnceFunc(func() { close(diskResumed) })
+	defer resumeDisk()
+	var isSyncing atomic.Bool
 	hall.disk.SetHook(func(operation, _ string) error {
 		if operation == "sync" {
-			<-resumeDisk
+			isSyncing.Store(true)
+			<-diskResumed
 		}
 		return nil
 	})
 	broadcast.Send(wire.Close{ID: broadcast.id, Ended: true})
-	waitUntil(t, "the hall has ended the show", func() bool { return hall.GetReport(true).EndedEpochs["shop"] == 1 })
+	waitUntil(t, "the hall syncs the end", isSyncing.Load)
+	report := hall.GetReport(true)
+	isReported := report.EndedEpochs["shop"] != 0 || report.StoredEnds["shop"].EndedEpoch != 0 || len(report.Streams) != 1
+	if isReported || len(broadcast.endResults) > 0 {
+		t.Fatalf("before the sync, the hall has sent %d results and reports %+v", len(broadcast.endResults), report)
+	}
+	resumeDisk()
+	broadcast.requireStoredEnd(broadcast.id)
+	if epoch := hall.GetReport(true).EndedEpochs["shop"]; epoch != 1 {
+		t.Fatalf("the ended epoch is %d, expected 1", epoch)
+	}
+	restarted := shard.startHall("a", hall.cutPower())
+	waitUntil(t, "the end is looked up", func() bool { return restarted.GetReport(true).StoredEnds["shop"].EndedEpoch == 1 })
+}
 
-	restarted := shard.startHall("a", hall.disk.CopyAfterPowerLoss(nil))
-	waitUntil(t, "the end is looked up", func() bool { return restarted.GetReport(true).StoredEnds["shop"].LastEpoch == 1 })
-	if restarted.GetReport(true).StoredEnds["shop"].EndedEpoch != 1 {
-		t.Skip("expected failure: the restarted hall lacks the end")
+func TestRepeatedEndIsAcknowledged(t *testing.T) {
+	gateway := newShard(t).startHall("a", storetest.NewDisk()).dialIngest()
+	for range 2 {
+		ended := gateway.open("shop", 1, wire.OpenAccepted, setResume)
+		gateway.Send(wire.Close{ID: ended.id, Ended: true})
+		gateway.requireStoredEnd(ended.id)
 	}
 }

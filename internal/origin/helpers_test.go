@@ -140,16 +140,17 @@ func (h *testHall) requireSegments(stream string, epoch, count uint32) {
 type testLink struct {
 	held atomic.Pointer[wire.HeldParts] // the latest
 	*link.Conn
-	shard    testShard
-	messages chan any
-	nextID   uint64
+	shard      testShard
+	messages   chan any
+	endResults chan wire.EndResult
+	nextID     uint64
 }
 
 func (s testShard) dial(address string, service link.Service) *testLink {
 	conn, err := s.Keys.DialAsRelay(s.t.Context(), address, service)
 	requireNoError(s.t, err)
 	s.t.Cleanup(conn.Close)
-	l := &testLink{Conn: conn, shard: s, messages: make(chan any, 4096)}
+	l := &testLink{Conn: conn, shard: s, messages: make(chan any, 4096), endResults: make(chan wire.EndResult, 4096)}
 	go func() {
 		for {
 			frame, err := conn.Receive()
@@ -160,6 +161,11 @@ func (s testShard) dial(address string, service link.Service) *testLink {
 			if frame.Type == wire.TypeHeldParts {
 				held, _ := wire.ParseHeldParts(frame)
 				l.held.Store(&held)
+				continue
+			}
+			if frame.Type == wire.TypeEndResult {
+				result, _ := wire.ParseEndResult(frame)
+				l.endResults <- result
 				continue
 			}
 			frame.Body = bytes.Clone(frame.Body) // the link reuses its buffer

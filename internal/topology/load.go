@@ -83,8 +83,8 @@ type Report struct {
 	// StoredEnds accompanies them too. It has each stream that the directory has asked about and that the origin has
 	// looked up. It is nil up to release 547cd82.
 	StoredEnds map[string]StoredEnd `json:"stored_ends,omitzero"`
-	// AwaitedBackfills names the streams of EndedEpochs whose recording is expected to grow.
-	AwaitedBackfills []string `json:"awaited_backfills,omitempty"`
+	// Recordings accompanies them too. It has the epochs that lately ended with unacked segments, or grew after their show.
+	Recordings []RecordingReport `json:"recordings,omitempty"`
 }
 
 // StoredEnd is how far a stream has come in one hall. An epoch is 0 if there is none.

@@ -60,7 +60,8 @@ func (r IndexRanges) All(yield func(index uint32) bool) {
 	}
 }
 
-func (e *Encoder) putRanges(ranges IndexRanges) {
+// PutRanges appends the number of ranges, and the first index and the count of each.
+func (e *Encoder) PutRanges(ranges IndexRanges) {
 	e.PutUint(uint64(len(ranges)))
 	for _, span := range ranges {
 		e.PutUint(uint64(span.First))
@@ -68,8 +69,8 @@ func (e *Encoder) putRanges(ranges IndexRanges) {
 	}
 }
 
-// getRanges reads a list that names at most MaxPendingSegments indexes.
-func (d *Decoder) getRanges() (ranges IndexRanges) {
+// GetRanges reads a list that names at most MaxPendingSegments indexes.
+func (d *Decoder) GetRanges() (ranges IndexRanges) {
 	remaining := uint64(MaxPendingSegments)
 	for count := d.GetBoundedUint(MaxPendingSegments); count > 0 && d.err == nil; count-- {
 		first := d.GetUint32()
@@ -113,9 +114,9 @@ type IngestStatus struct {
 func (s IngestStatus) AppendFrame(buffer []byte) []byte {
 	e := BeginFrame(buffer, TypeIngestStatus)
 	e.PutUint(s.ReceivedCount)
-	e.putRanges(s.Acked)
-	e.putRanges(s.Live)
-	e.putRanges(s.Resend)
+	e.PutRanges(s.Acked)
+	e.PutRanges(s.Live)
+	e.PutRanges(s.Resend)
 	if s.IsPrompt || s.Audience > 0 {
 		e.PutBool(s.IsPrompt)
 		e.PutUint(s.Audience)
@@ -126,7 +127,7 @@ func (s IngestStatus) AppendFrame(buffer []byte) []byte {
 // ParseIngestStatus decodes an IngestStatus.
 func ParseIngestStatus(frame Frame) (IngestStatus, error) {
 	d := NewDecoder(frame)
-	s := IngestStatus{ReceivedCount: d.GetUint(), Acked: d.getRanges(), Live: d.getRanges(), Resend: d.getRanges()}
+	s := IngestStatus{ReceivedCount: d.GetUint(), Acked: d.GetRanges(), Live: d.GetRanges(), Resend: d.GetRanges()}
 	s.IsPrompt = len(d.GetRest()) > 0 && d.GetUint()&1 != 0
 	if len(d.GetRest()) > 0 {
 		s.Audience = d.GetUint()
@@ -180,13 +181,13 @@ type IngestPending struct {
 // AppendFrame implements Message.
 func (p IngestPending) AppendFrame(buffer []byte) []byte {
 	e := BeginFrame(buffer, TypeIngestPending)
-	e.putRanges(p.Skipped)
-	e.putRanges(p.Abandoned)
+	e.PutRanges(p.Skipped)
+	e.PutRanges(p.Abandoned)
 	return e.EndFrame()
 }
 
 // ParseIngestPending decodes an IngestPending.
 func ParseIngestPending(frame Frame) (IngestPending, error) {
 	d := NewDecoder(frame)
-	return IngestPending{Skipped: d.getRanges(), Abandoned: d.getRanges()}, d.Err()
+	return IngestPending{Skipped: d.GetRanges(), Abandoned: d.GetRanges()}, d.Err()
 }

@@ -122,6 +122,8 @@ type OpenResult struct {
 	// that FirstNumber follows, whose capture ended at StoredEndTime by its broadcaster's clock. Release 547cd82 ignores both.
 	StoredNumber  uint64
 	StoredEndTime time.Time
+	// AcknowledgesEnd may be set with OpenAccepted: the hall sends an EndResult. Release 0001eadc does not.
+	AcknowledgesEnd bool
 }
 
 // AppendFrame implements Message.
@@ -132,19 +134,16 @@ func (m OpenResult) AppendFrame(buffer []byte) []byte {
 	e.PutString(m.Message)
 	e.PutDuration(m.RetryAfter)
 	e.PutUint(uint64(m.Limit))
-	if m.FirstNumber != 0 || m.EndedEpoch != 0 || m.StoredNumber != 0 {
-		e.PutUint(m.FirstNumber)
-		if m.FirstNumber != 0 {
-			e.PutUint(m.FirstDiscontinuity)
-		}
+	e.PutUint(m.FirstNumber)
+	if m.FirstNumber != 0 {
+		e.PutUint(m.FirstDiscontinuity)
 	}
-	if m.EndedEpoch != 0 || m.StoredNumber != 0 {
-		e.PutUint(uint64(m.EndedEpoch))
-	}
+	e.PutUint(uint64(m.EndedEpoch))
+	e.PutUint(m.StoredNumber)
 	if m.StoredNumber != 0 {
-		e.PutUint(m.StoredNumber)
 		e.PutUint(uint64(max(m.StoredEndTime.UnixMicro(), 0)))
 	}
+	e.PutBool(m.AcknowledgesEnd)
 	return e.EndFrame()
 }
 
@@ -170,6 +169,7 @@ func ParseOpenResult(frame Frame) (OpenResult, error) {
 	if m.StoredNumber != 0 {
 		m.StoredEndTime = time.UnixMicro(int64(d.GetBoundedUint(math.MaxInt64)))
 	}
+	m.AcknowledgesEnd = len(d.GetRest()) > 0 && d.GetBool()
 	return m, d.Err()
 }
 
@@ -284,6 +284,8 @@ type Close struct {
 	Ended bool // the broadcast is over, or was never admitted: release its reservation now
 	// LastUnacked is the highest segment that the broadcaster may still backfill, or 0. Release 5e76e0c omits it.
 	LastUnacked segment.Sequence
+	// Unacked, with Ended, names all such segments. Release 0001eadc omits it.
+	Unacked IndexRanges
 }
 
 // AppendFrame implements Message.
@@ -292,6 +294,7 @@ func (m Close) AppendFrame(buffer []byte) []byte {
 	e.PutUint(m.ID)
 	e.PutBool(m.Ended)
 	e.PutUint(uint64(m.LastUnacked))
+	e.PutRanges(m.Unacked)
 	return e.EndFrame()
 }
 
@@ -301,6 +304,9 @@ func ParseClose(frame Frame) (Close, error) {
 	m := Close{ID: d.GetUint(), Ended: d.GetBool()}
 	if len(d.GetRest()) > 0 {
 		m.LastUnacked = segment.Sequence(d.GetUint())
+	}
+	if len(d.GetRest()) > 0 {
+		m.Unacked = d.GetRanges()
 	}
 	return m, d.Err()
 }

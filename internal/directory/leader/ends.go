@@ -43,7 +43,3 @@ func (t *Tracker) FindStreamEnd(replicated *state.State, stream string, now time
 	end.IsComplete = answerCount >= len(topology.Halls)
 	return end
 }
-
-// GetEndedEpoch returns the epoch whose end record has ended stream's open show, as of the last PlanShows, or 0.
-// Such a show stays open while a hall awaits its backfill.
-func (t *Tracker) GetEndedEpoch(stream string) uint32 { return t.endedShows[stream] }

@@ -22,12 +22,11 @@ const (
 
 // inputReport is what the origins say about one stream.
 type inputReport struct {
-	epoch         uint32 // the highest that is on air, or 0
-	storedShow    uint32 // of epoch, or 0 if that is not known
-	isLive        bool   // an origin receives input of epoch
-	endedEpoch    uint32 // the highest that was ended explicitly, or 0
-	backfillEpoch uint32 // the highest ended epoch whose origin awaits a backfill, or 0
-	cutGateway    string // see topology.StreamReport
+	epoch      uint32 // the highest that is on air, or 0
+	storedShow uint32 // of epoch, or 0 if that is not known
+	isLive     bool   // an origin receives input of epoch
+	endedEpoch uint32 // the highest that was ended explicitly, or 0
+	cutGateway string // see topology.StreamReport
 	// isCurrent: isLive holds for an origin whose report cannot be stale. wasOpen: the previous directory had its show open.
 	isCurrent, wasOpen bool
 	// earlierShow, unless 0, preceded storedShow, and the previous directory may not have sent its end. earlierEpoch is of it.
@@ -111,13 +110,6 @@ func (r *originReports) mergeInputs() map[string]inputReport {
 			}
 		}
 	}
-	for _, session := range r.sessions {
-		for _, name := range session.awaitedBackfills {
-			input := inputs[name]
-			input.backfillEpoch = max(input.backfillEpoch, session.endedEpochs[name])
-			inputs[name] = input
-		}
-	}
 	for name, input := range inputs {
 		// A grant that is issued just after an explicit end still names the ended show. Replay corrects it likewise.
 		if input.storedShow != 0 && input.storedShow <= input.endedEpoch && input.endedEpoch < input.epoch {
@@ -163,7 +155,7 @@ func (t *Tracker) PlanShows(
 	}
 	timers := make(map[string]showTimer, len(t.showTimers))
 	update.Adopted = map[string]uint32{}
-	inputlessShows, endedShows := map[int][]string{}, map[string]uint32{}
+	inputlessShows, recordings := map[int][]string{}, reports.mergeRecordings()
 	for name, input := range scan.Locking(t.Lock, maps.All(inputs)) {
 		stream, isKnown := replicated.Streams[name]
 		isAdopted := isUpgraded && input.epoch > stream.Epoch
@@ -188,9 +180,6 @@ func (t *Tracker) PlanShows(
 		if situation.isOpen && !input.isLive {
 			shard := replicated.FindStreamShard(name)
 			inputlessShows[shard] = append(inputlessShows[shard], name)
-			if input.endedEpoch >= situation.show.Epoch {
-				endedShows[name] = input.endedEpoch
-			}
 			timer := t.showTimers[name]
 			if !situation.isShardHeard || timer.grantedEpoch != stream.Epoch {
 				timer = showTimer{activeAt: now, lostAt: now, grantedEpoch: stream.Epoch}
@@ -205,6 +194,9 @@ func (t *Tracker) PlanShows(
 		if change.Type == state.EventUnhealthy && replicated.HasVersion(state.Version3) {
 			change.CutGateway = input.cutGateway
 		}
+		if change.Reason == state.ReasonPublisher && replicated.HasVersion(state.Version4) {
+			change.MissingCount = recordings[name][change.Show].countMissing()
+		}
 		if isAdopted {
 			update.Adopted[name] = input.epoch
 		} else if used := max(input.epoch, input.endedEpoch); used > stream.GetLatestEpoch() && used <= stream.Epoch {
@@ -215,13 +207,18 @@ func (t *Tracker) PlanShows(
 			update.Changes = append(update.Changes, change)
 		}
 	}
+	for name, byShow := range scan.Locking(t.Lock, maps.All(recordings)) {
+		if replicated.HasVersion(state.Version4) {
+			update.Changes = append(update.Changes, planRecordingUpdates(replicated, name, byShow, now, wallTime)...)
+		}
+	}
 	for _, names := range inputlessShows {
 		slices.Sort(names)
 	}
 	t.Lock.Lock()
-	t.showTimers, t.inputlessShows, t.endedShows = timers, inputlessShows, endedShows
+	t.showTimers, t.inputlessShows = timers, inputlessShows
 	t.Lock.Unlock()
-	slices.SortFunc(update.Changes, func(a, b state.ShowChange) int { return cmp.Compare(a.Stream, b.Stream) })
+	slices.SortStableFunc(update.Changes, func(a, b state.ShowChange) int { return cmp.Compare(a.Stream, b.Stream) })
 	return update
 }
 
@@ -268,7 +265,6 @@ func (s showSituation) findEvent() state.Event {
 	case !s.isOpen:
 	case endedEpoch >= s.show.Epoch && endedEpoch == s.terminatedEpoch:
 		return makeEvent(state.EventEnded, state.ReasonOperator, endedEpoch)
-	case endedEpoch >= s.show.Epoch && s.backfillEpoch >= s.stream.GetLatestEpoch(): // a later grant begins the next show, which must not wait
 	case endedEpoch >= s.show.Epoch:
 		return makeEvent(state.EventEnded, state.ReasonPublisher, endedEpoch)
 	case s.isLive && isOtherShowOnAir:

@@ -21,12 +21,13 @@ type showFixture struct {
 	state       *state.State
 	tracker     *leader.Tracker
 	now         time.Duration
+	wallTime    time.Time
 	reports     [2]*topology.Report // nil while that origin is down
 	heardEdgeID string              // of an edge that reports too, or ""
 }
 
 func newShowFixture(t *testing.T) *showFixture {
-	f := &showFixture{t: t, state: state.New()}
+	f := &showFixture{t: t, state: state.New(), wallTime: time.Unix(1_800_000_000, 0)}
 	f.state.Apply(state.Command{Initialize: 1})
 	f.state.Apply(state.Command{Upgrade: state.LatestVersion})
 	for _, hall := range topology.Halls {
@@ -75,12 +76,17 @@ func (f *showFixture) expectEvents(duration time.Duration, expected ...string) {
 		for index, report := range f.reports {
 			if report != nil {
 				f.tracker.RecordHeartbeat(f.state.Nodes[topology.Halls[index]], 0, *report, true, f.now)
+				report.Recordings = slices.Clone(report.Recordings)
+				for position := range report.Recordings {
+					report.Recordings[position].GrowthAge += leader.ShowInterval
+				}
 			}
 		}
 		if f.heardEdgeID != "" {
 			f.tracker.RecordHeartbeat(f.state.Nodes[f.heardEdgeID], 0, topology.Report{}, true, f.now)
 		}
-		update := f.tracker.PlanShows(f.state, 30*time.Second, f.now, time.Time{})
+		update := f.tracker.PlanShows(f.state, 30*time.Second, f.now, f.wallTime)
+		f.wallTime = f.wallTime.Add(leader.ShowInterval)
 		update.Receivers = []string{"hook"}
 		f.state.Apply(state.Command{UpdateShows: &update})
 		f.state.Apply(state.Command{UpdateShows: &update})
@@ -89,7 +95,11 @@ func (f *showFixture) expectEvents(duration time.Duration, expected ...string) {
 	f.state.Apply(state.Command{RecordDelivery: &state.EventDelivery{Receiver: "hook", Next: first + uint64(len(events))}})
 	var actual []string
 	for _, event := range events {
-		actual = append(actual, fmt.Sprintf("%s %s show=%d epoch=%d", event.Type, event.Reason, event.Show, event.Epoch))
+		description := fmt.Sprintf("%s %s show=%d epoch=%d", event.Type, event.Reason, event.Show, event.Epoch)
+		if event.MissingCount > 0 {
+			description += fmt.Sprint(" missing=", event.MissingCount)
+		}
+		actual = append(actual, description)
 	}
 	if !slices.Equal(actual, expected) {
 		f.t.Fatalf("events are %q, expected %q", actual, expected)
@@ -324,20 +334,5 @@ func TestNewLeaderAwaitsTheStoredEndOfEachHall(t *testing.T) {
 		f.now += time.Second
 		f.tracker.RecordHeartbeat(f.state.Nodes[topology.Halls[1]], 0, topology.Report{}, true, f.now)
 		requireEnd(0, topology.Report{}, leader.StreamEnd{})
-	}
-}
-
-func TestEndWaitsForABackfillUntilTheNextGrant(t *testing.T) {
-	for _, hasNextGrant := range []bool{false, true} {
-		f := startShow(t)
-		f.setInput(0, false, 1)
-		f.reports[0] = &topology.Report{EndedEpochs: map[string]uint32{"shop": 1}, AwaitedBackfills: []string{"shop"}}
-		f.expectEvents(time.Minute)
-		if hasNextGrant {
-			f.issueGrant(1)
-		} else {
-			f.setInput(0, false, 1)
-		}
-		f.expectEvents(time.Second, "stream.ended publisher show=1 epoch=1")
 	}
 }

@@ -40,15 +40,15 @@ type Session struct {
 	// IsDisconnected, if the driver sets it, becomes true when the last heartbeat's connection closes.
 	IsDisconnected *atomic.Bool
 
-	node             topology.Node // as activated: State and Alive are not kept up to date
-	leaseEnd         time.Duration
-	liveSince        time.Duration           // the first heartbeat of the term, or after a silence
-	previousStreams  []topology.StreamReport // see protocol.Heartbeat
-	streams          []topology.StreamReport // by ascending name; never modified
-	endedEpochs      map[string]uint32
-	storedEnds       map[string]topology.StoredEnd
-	awaitedBackfills []string
-	hasStreams       bool // of this term
+	node            topology.Node // as activated: State and Alive are not kept up to date
+	leaseEnd        time.Duration
+	liveSince       time.Duration           // the first heartbeat of the term, or after a silence
+	previousStreams []topology.StreamReport // see protocol.Heartbeat
+	streams         []topology.StreamReport // by ascending name; never modified
+	endedEpochs     map[string]uint32
+	storedEnds      map[string]topology.StoredEnd
+	recordings      []topology.RecordingReport
+	hasStreams      bool // of this term
 	// inheritedCues are those that an earlier leader had just sent, as of the term's first heartbeat at firstHeardAt.
 	inheritedCues map[string]protocol.CueDigest
 	firstHeardAt  time.Duration
@@ -123,7 +123,6 @@ type Tracker struct {
 	ladderStreams  []string
 	showTimers     map[string]showTimer // owned by PlanShows
 	inputlessShows map[int][]string     // by shard; replaced by PlanShows
-	endedShows     map[string]uint32    // see GetEndedEpoch; replaced by PlanShows
 	eventSaver     eventSaver
 	deltas         deltaCache
 	nextCapacityIn time.Duration
@@ -154,7 +153,7 @@ func (t *Tracker) RecordHeartbeat(node *state.Node, revision uint64, report topo
 	if hasStreams {
 		t.replaceStreams(session, report.Streams)
 		session.endedEpochs, session.storedEnds, session.hasStreams = report.EndedEpochs, report.StoredEnds, true
-		session.awaitedBackfills = report.AwaitedBackfills
+		session.recordings = report.Recordings
 		t.sumBatch()
 		session.LastStreams, session.streamsHeardAt, session.reportedViewerCount = report.Streams, now, report.Viewers
 	}

@@ -15,6 +15,8 @@ const (
 	EventUnhealthy = "stream.unhealthy"
 	EventRecovered = "stream.recovered"
 	EventEnded     = "stream.ended"
+	// EventRecordingUpdated follows EventEnded. It needs Version4.
+	EventRecordingUpdated = "recording.updated"
 )
 
 // The values of Event.Reason.
@@ -27,6 +29,7 @@ const (
 	ReasonPublisher          = "publisher"           // EventEnded
 	ReasonOperator           = "operator"            // EventEnded
 	ReasonTimeout            = "timeout"             // EventEnded
+	ReasonBackfill           = "backfill"            // EventRecordingUpdated
 )
 
 // Show is a stream's consecutive epochs, from its first input until an explicit end or a timeout. Its ID is Stream.Show.
@@ -71,6 +74,9 @@ type Event struct {
 	Show   uint32    `json:"show"`
 	Epoch  uint32    `json:"epoch"`
 	Time   time.Time `json:"time"`
+	// MissingCount is the number of segments that the broadcaster had at its end, and that no hall is known to store.
+	// It needs Version4.
+	MissingCount int `json:"missing_segments,omitempty"`
 	// OriginalNumber is set by a restore, to the number that the event had when it occurred.
 	OriginalNumber *uint64 `json:"original_number,omitempty"`
 }
@@ -190,6 +196,9 @@ func (s *State) updateShows(update *ShowUpdate) {
 
 // changeShow reports whether change applies. A repeated one does not.
 func (s *State) changeShow(change ShowChange) bool {
+	if change.Type == EventRecordingUpdated {
+		return s.updateRecording(change.Event)
+	}
 	stream, isKnown := s.Streams[change.Stream]
 	show, isOpen := s.Shows[change.Stream]
 	isOtherShow := stream.Show != 0 && stream.Show != change.Show && !change.IsStoredShow
@@ -222,6 +231,18 @@ func (s *State) changeShow(change ShowChange) bool {
 		return false
 	}
 	s.Streams[change.Stream] = stream
+	return true
+}
+
+// updateRecording is changeShow for EventRecordingUpdated. Events of one time come by ascending show.
+func (s *State) updateRecording(event Event) bool {
+	stream, isKnown := s.Streams[event.Stream]
+	isRepeat := stream.RecordingUpdatedAt == event.Time.UnixMilli() && event.Show <= stream.UpdatedShow
+	if !isKnown || isRepeat {
+		return false
+	}
+	stream.RecordingUpdatedAt, stream.UpdatedShow = event.Time.UnixMilli(), event.Show
+	s.Streams[event.Stream] = stream
 	return true
 }
 

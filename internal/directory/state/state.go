@@ -63,6 +63,9 @@ type Stream struct {
 	OpenNumber uint64 `json:"n,omitempty"`
 	// Show is the ID of the stream's open show, or else of its next: the lowest epoch that may belong to it. It is 0 if no grant has named one.
 	Show uint32 `json:"s,omitempty"`
+	// RecordingUpdatedAt, in Unix milliseconds, and UpdatedShow are of the latest EventRecordingUpdated.
+	RecordingUpdatedAt int64  `json:"ru,omitempty"`
+	UpdatedShow        uint32 `json:"rs,omitempty"`
 }
 
 // Termination is an operator's order to end a stream's epochs up to Epoch.

@@ -15,7 +15,7 @@ import (
 const (
 	// MaxSegmentIndex is the highest index that a segment can have.
 	MaxSegmentIndex = store.FirstMetadataIndex - 1
-	// LastUnackedIndex has the wire.Close.LastUnacked of a broadcaster's end, in the digest.
+	// LastUnackedIndex has the segments that were unacked at a broadcaster's end; see EncodeUnacked.
 	LastUnackedIndex = math.MaxUint32 - 5
 	// ShowIndex has the ID of the broadcast's show, in the digest, if its grant names one that had ended.
 	ShowIndex = math.MaxUint32 - 4
@@ -67,11 +67,29 @@ func EncodeMarker(stream string, epoch, index uint32) *store.Record {
 	return &store.Record{Stream: stream, Sequence: uint64(segment.NewSequence(epoch, index)), Header: wire.AppendFrameHeader(nil, headerVersion, 0)}
 }
 
-// EncodeValue returns the record of ShowIndex or LastUnackedIndex. The index of the store thus has its value.
+// EncodeValue returns the record of ShowIndex. The index of the store thus has its value.
 func EncodeValue(stream string, epoch, index uint32, value uint64) *store.Record {
 	record := EncodeMarker(stream, epoch, index)
 	record.Digest = value
 	return record
+}
+
+// EncodeUnacked returns the record of LastUnackedIndex, whose digest is last.
+func EncodeUnacked(stream string, last segment.Sequence, unacked wire.IndexRanges) *store.Record {
+	header := wire.BeginFrame(nil, headerVersion)
+	header.PutRanges(unacked)
+	record := EncodeValue(stream, last.Epoch(), LastUnackedIndex, uint64(last))
+	record.Header = header.EndFrame()
+	return record
+}
+
+// DecodeUnacked reverses EncodeUnacked. The records of release 0001eadc have no ranges.
+func DecodeUnacked(record *store.Record) (wire.IndexRanges, error) {
+	header, err := newHeaderDecoder(record)
+	if err != nil || len(header.GetRest()) == 0 {
+		return nil, err
+	}
+	return header.GetRanges(), header.Err()
 }
 
 func newHeaderDecoder(record *store.Record) (wire.Decoder, error) {

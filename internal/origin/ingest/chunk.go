@@ -171,7 +171,9 @@ func (h *Hall) appendSegmentLocked(attached *attachment, record *store.Record, p
 		} else if err == nil {
 			attached.stream.lastStored = max(attached.stream.lastStored, sequence)
 			attached.stream.hashes.add(sequence, payloadHash)
-			attached.recordProgress(h.options.Now())
+			if attached.isBackfill {
+				h.recordGrowthLocked(attached)
+			}
 			if attached.state == attachmentAccepted {
 				attached.gateway.conn.SendLazily(wire.Stored{ID: attached.id, Index: sequence.Index(), Digest: digest, PayloadHash: payloadHash})
 			}

@@ -62,9 +62,8 @@ type attachment struct {
 	held             []cutSegment // cut in attachmentOpening
 	writing          []uint32     // indexes whose append is in progress
 	queries          []*pendingQuery
-	awaitsCheckpoint bool      // see deferBackfillLocked
-	checkedEpoch     uint32    // the highest ended epoch that checkShowLocked has seen
-	progressDeadline time.Time // see recordQueryAnswer
+	awaitsCheckpoint bool   // see deferBackfillLocked
+	checkedEpoch     uint32 // the highest ended epoch that checkShowLocked has seen
 }
 
 // Gateway is the hall's end of one gateway's link. Calls of its methods must not overlap; those of different gateways
@@ -214,7 +213,7 @@ func (h *Hall) decideOpenLocked(opened *attachment) {
 	if result.Outcome == wire.OpenSuperseded {
 		result.Outcome = h.classifyFence(opened)
 	} else if result.Outcome == wire.OpenAccepted {
-		result.Message = opened.warning
+		result.Message, result.AcknowledgesEnd = opened.warning, true
 		result.FirstNumber, result.FirstDiscontinuity = opened.findFirstNumber(h.options.Now())
 		result.StoredNumber, result.StoredEndTime = opened.findStoredNumber()
 		if ended := max(endedEpoch, stream.endedEpoch); ended < opened.broadcast.Epoch {
@@ -283,19 +282,14 @@ func (g *Gateway) closeAttachment(request wire.Close, reason string) {
 	delete(g.attachments, request.ID)
 	g.hall.mutex.Lock()
 	defer g.hall.mutex.Unlock()
-	if closed.state != attachmentStopped {
+	if request.Ended {
+		g.hall.handleEndLocked(closed, request)
+	} else if closed.state != attachmentStopped {
 		if closed.state == attachmentAccepted && request.LastUnacked.Epoch() == closed.broadcast.Epoch {
 			g.hall.announceLocked(closed.stream, request.LastUnacked)
-			if request.Ended {
-				record := history.EncodeValue(closed.stream.name, closed.broadcast.Epoch, history.LastUnackedIndex, uint64(request.LastUnacked))
-				g.hall.appendLocked(closed.stream, record, func(error) {})
-			}
-		}
-		if closed.state == attachmentAccepted && (request.LastUnacked != 0 || closed.isBackfill && reason == closeLinkLost) {
-			closed.stream.awaitBackfill(g.hall.options.Now())
 		}
 		wasLive := closed.stream.State == wire.StateLive
-		g.hall.detachLocked(closed, request.Ended, reason)
+		g.hall.detachLocked(closed, false, reason)
 		// The link of a gateway that has exited closes before it is stale.
 		isCut := reason == closeLinkLost && g.conn.GetStaleness() >= timing.LinkTimeout/2
 		if isCut && wasLive && closed.stream.State == wire.StateInterrupted {
@@ -305,10 +299,12 @@ func (g *Gateway) closeAttachment(request wire.Close, reason string) {
 }
 
 func (h *Hall) detachLocked(detached *attachment, isEnded bool, reason string) {
+	stream := detached.stream
 	detached.state, detached.held = attachmentStopped, nil
 	if h.table.detach(detached, isEnded, h.options.Now()) {
 		reason = closeFinished
-		h.appendLocked(detached.stream, history.EncodeMarker(detached.stream.name, detached.stream.Broadcast.Epoch, history.EndIndex), func(error) {})
+		stream.unsyncedEndEpoch = stream.Broadcast.Epoch
+		h.storeEndLocked(stream, stream.Broadcast.Epoch)
 	}
 	h.metrics.closes.WithLabelValues(reason).Inc()
 }

@@ -76,6 +76,7 @@ type Hall struct {
 	backfills    []*attachment // of all streams, also those that wait for their answer
 	ends         endLookups
 	storedEnds   storedEnds
+	recordings   recordingLog
 	loadingCount int // streams whose index read is in progress
 }
 
@@ -83,7 +84,7 @@ type Hall struct {
 func New(options Options) *Hall {
 	h := &Hall{options: options, startedAt: options.Now(), metrics: newMetrics(options.Registerer), capacity: newCapacity(options.Node.IngressRate)}
 	h.table = table{startedAt: h.startedAt, listener: h, capacity: &h.capacity, byName: map[string]*streamState{}}
-	h.ends.isListed = map[string]bool{}
+	h.ends.isListed, h.recordings = map[string]bool{}, newRecordingLog()
 	return h
 }
 
@@ -107,6 +108,10 @@ func (h *Hall) Tick(observations Observations) history.Utilization {
 	h.applySavedTerminationsLocked()
 	h.reviewBackfillsLocked()
 	h.startEndReadsLocked(now)
+	h.refreshRecordingsLocked(now)
+	for _, stream := range h.table.streams {
+		stream.dismissEnds()
+	}
 	h.requestStoredEndsLocked(observations.InputlessShows)
 	h.offerUpgradesLocked(now, observations.Audiences)
 	lateCount := 0
@@ -169,7 +174,7 @@ func (h *Hall) ApplyRepairedRecord(record *store.Record) {
 	switch index := sequence.Index(); {
 	case index == history.LastUnackedIndex:
 		h.announceLocked(stream, segment.Sequence(record.Digest))
-		stream.awaitBackfill(now)
+		h.options.Store.ReadIndex(func(index Index) { h.loadRecording(index, stream.name, sequence.Epoch()) })
 	case index == history.EndIndex:
 		h.table.endBroadcast(stream, sequence.Epoch(), now)
 	case index == history.TerminationIndex:
@@ -260,16 +265,13 @@ func (h *Hall) FillReport(report *topology.Report, includeStreams bool) {
 	if !includeStreams {
 		return
 	}
-	now := h.options.Now()
 	report.EndedEpochs, report.StoredEnds = map[string]uint32{}, h.listStoredEndsLocked()
+	report.Recordings = h.recordings.listReports(h.options.Now())
 	for _, stream := range h.table.streams {
-		if stream.endedEpoch != 0 {
+		if stream.endedEpoch != 0 && !stream.isEndUnsynced() {
 			report.EndedEpochs[stream.name] = stream.endedEpoch
 		}
-		if stream.isAwaitingBackfill(now) {
-			report.AwaitedBackfills = append(report.AwaitedBackfills, stream.name)
-		}
-		if stream.State.IsOnAir() {
+		if stream.State.IsOnAir() || stream.isEndUnsynced() {
 			renditions := stream.Broadcast.Renditions
 			report.Streams = append(report.Streams, topology.StreamReport{
 				Stream: stream.name, Epoch: stream.Broadcast.Epoch, Show: stream.show,

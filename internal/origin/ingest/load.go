@@ -43,6 +43,7 @@ func (h *Hall) startIndexRead(stream *streamState, peerRecent []store.Range) {
 		if err != nil {
 			return
 		}
+		h.loadRecording(index, stream.name, summary.endedEpoch)
 		last := h.readLastSegment(index, stream.id, summary)
 		h.mutex.Lock()
 		defer h.mutex.Unlock()

@@ -56,10 +56,8 @@ func (h *Hall) handleQuery(attached *attachment, request wire.Query) {
 func (h *Hall) answerQueryLocked(attached *attachment, query *pendingQuery, entries []hashedEntry) {
 	conn := attached.gateway.conn
 	missing, isPeerReachable := wire.Missing{ID: attached.id}, h.options.IsPeerReachable()
-	hasMissing := false
 	sendMissing := func() {
 		if missing.Count > 0 {
-			hasMissing = true
 			conn.Send(missing)
 			missing.Count = 0
 		}
@@ -86,5 +84,4 @@ func (h *Hall) answerQueryLocked(attached *attachment, query *pendingQuery, entr
 		}
 	}
 	sendMissing()
-	attached.recordQueryAnswer(hasMissing, h.options.Now())
 }

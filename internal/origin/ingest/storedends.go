@@ -52,6 +52,7 @@ func (h *Hall) readStoredEnds(index Index, names []string) {
 			end.EndedEpoch, err = findEndMarker(index, id, end.LastEpoch)
 		}
 		if err == nil {
+			h.loadRecording(index, name, end.EndedEpoch)
 			byName[name] = end
 		}
 	}
@@ -65,7 +66,9 @@ func (h *Hall) readStoredEnds(index Index, names []string) {
 func (h *Hall) listStoredEndsLocked() map[string]topology.StoredEnd {
 	byName := map[string]topology.StoredEnd{}
 	for _, name := range h.storedEnds.requested {
-		if stream := h.table.byName[name]; stream != nil && stream.isLoaded {
+		if stream := h.table.byName[name]; stream != nil && stream.isEndUnsynced() {
+			byName[name] = topology.StoredEnd{LastEpoch: stream.lowestEpoch}
+		} else if stream != nil && stream.isLoaded {
 			byName[name] = topology.StoredEnd{LastEpoch: stream.lowestEpoch, EndedEpoch: stream.endedEpoch}
 		} else if end, isRead := h.storedEnds.byName[name]; isRead {
 			byName[name] = end

@@ -55,7 +55,8 @@ type streamState struct {
 	fullRate       float64       // of the broadcaster's whole ladder, or 0; see wire.LadderTerms
 	offeredAt      time.Time     // of the latest upgrade offer
 
-	backfillConnectDeadline time.Time // see awaitBackfill
+	ending           []*attachment // closed with an end that is deferred, and so not yet answered
+	unsyncedEndEpoch uint32        // see isEndUnsynced
 }
 
 // getReservedRate covers the epoch that is on air and any that may follow it.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A recording is whole when stream.ended arrives.
+"""A recording is whole when an event without missing_segments arrives, and stream.ended does not wait for that.
 
 Trigger: the gateway is cut off from the origins for 19 s, until the publisher has ended. With CONTROL=1 it is not."""
 
@@ -27,6 +27,10 @@ def count_acks() -> int:
     return read_log("shop").count("acked")
 
 
+def list_final_events() -> list[dict]:
+    return [event for event in receiver.events if event["type"] in ("stream.ended", "recording.updated")]
+
+
 receiver = WebhookReceiver()
 deploy_cluster(("central-1",), directory_settings=receiver.settings, replica_count=1)
 entry = "http://" + nodes["central-1"]["public"]
@@ -36,7 +40,12 @@ if not IS_CONTROL:
     block_connections(("central-1", "origin-a0"), ("central-1", "origin-b0"))
 time.sleep(19)
 unblock_connections()
-wait_until(lambda: any(event[0] == "ended" for event in receiver.list_events("shop")), "stream.ended", 180)
+wait_until(list_final_events, "stream.ended", 180)
+wait_until(lambda: "missing_segments" not in list_final_events()[-1], "an event without missing_segments", 180)
 ack_count = count_acks()
 is_growing = ack_count < SEGMENT_COUNT and wait_until(lambda: count_acks() > ack_count, "later ack", 30, is_required=False)
-report_verdict([f"only {ack_count} of {SEGMENT_COUNT} segments were stored at stream.ended"] * bool(is_growing), "nothing was stored later")
+faults = [f"only {ack_count} of {SEGMENT_COUNT} segments were stored at the last event"] * bool(is_growing)
+types = [event["type"] for event in list_final_events()]
+if types[0] != "stream.ended" or types.count("stream.ended") != 1 or (len(types) == 1) != IS_CONTROL:
+    faults.append(f"the events are {types}")
+report_verdict(faults, f"nothing was stored after {types}")

@@ -7,7 +7,6 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/link"
-	"github.com/vokalo-live/vokalo/internal/segment"
 )
 
 // A gateway resends at a share of its live rate: what the halls have room for, and after a shared fault at most
@@ -166,15 +165,4 @@ func (s *Session) findResendLocked(now time.Time) *pendingSegment {
 		return nil
 	}
 	return pending
-}
-
-// getLastUnacked returns the highest segment that awaits its acknowledgement, or 0.
-func (s *Session) getLastUnacked() segment.Sequence {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	pending := s.tracker.segments
-	if len(pending) == 0 {
-		return 0
-	}
-	return segment.NewSequence(s.broadcast.Epoch, pending[len(pending)-1].index)
 }

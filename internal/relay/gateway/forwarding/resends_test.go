@@ -112,10 +112,10 @@ func TestResendsSlowDownWhileTheyDelaySomeBroadcasters(t *testing.T) {
 
 func TestLastUnackedSegmentIsTheEndOfTheBacklog(t *testing.T) {
 	f := newResendFixture(1, 10, 3)
-	if last := f.sessions[0].getLastUnacked(); last.Index() != 9 {
+	if last := f.sessions[0].makeClose(false).LastUnacked; last.Index() != 9 {
 		t.Errorf("the last unacked segment is %v, expected index 9", last)
 	}
-	if f.runFor(20 * time.Second); f.sessions[0].getLastUnacked() != 0 {
+	if f.runFor(20 * time.Second); f.sessions[0].makeClose(false).LastUnacked != 0 {
 		t.Error("a session without a backlog has an unacked segment")
 	}
 }

@@ -26,12 +26,13 @@ const (
 
 // hallState is a session's state on one hall's current link.
 type hallState struct {
-	conn          Link // nil while there is no link
-	isResume      bool // of the latest Open
-	isAccepted    bool
-	held          heldFilter
-	hasPartDemand bool
-	refusal       *wire.OpenResult // with wire.OpenFull
+	conn            Link // nil while there is no link
+	isResume        bool // of the latest Open
+	isAccepted      bool
+	acknowledgesEnd bool // see wire.OpenResult
+	held            heldFilter
+	hasPartDemand   bool
+	refusal         *wire.OpenResult // with wire.OpenFull
 }
 
 func (h *hallState) isReachable() bool { return h.isAccepted && isReachable(h.conn) }
@@ -122,7 +123,7 @@ func (s *Session) openLocked(hall int, conn Link) {
 
 func (s *Session) handleOpenResultLocked(now time.Time, hall int, result wire.OpenResult) {
 	state := &s.halls[hall]
-	state.isAccepted = result.Outcome == wire.OpenAccepted
+	state.isAccepted, state.acknowledgesEnd = result.Outcome == wire.OpenAccepted, result.AcknowledgesEnd
 	if number := s.numberAnswers.add(now, hall, result); !s.isAdmitted || number > s.firstNumber {
 		s.firstNumber = number
 	}
@@ -316,7 +317,7 @@ func (s *Session) Poll(now time.Time, buffer []byte) Output {
 }
 
 // Close detaches the session from the halls and releases its capacity. It must be called exactly once.
-// After an end record, Poll may go on, and then ends once a hall has that end.
+// After an end record, Poll may go on, and then ends once the halls have stored that end.
 func (s *Session) Close(reason CloseReason) {
 	s.mutex.Lock()
 	if s.failure != nil {
@@ -326,11 +327,10 @@ func (s *Session) Close(reason CloseReason) {
 	s.mutex.Unlock()
 	s.recordClosing(reason)
 	s.shard.gateway.metrics.closes.WithLabelValues(string(reason)).Inc()
-	links := s.listLinks()
-	s.shard.gateway.finishSession(s, reason == closeFinished)
 	if reason == closeFinished {
-		s.awaitEndConfirmation(links)
+		s.shard.awaitEndResults(s)
 	}
+	s.shard.gateway.finishSession(s, reason == closeFinished)
 }
 
 // takeStatusLocked sends the queries that are due, and returns the next status for the broadcaster.

@@ -63,15 +63,19 @@ type Shard struct {
 
 	mutex        sync.RWMutex // taken after Gateway.mutex and before Session.mutex
 	links        [hallCount]Link
-	sessions     []*Session // by ascending id
-	fences       []*Session // of later shards; see fenceEarlierShards
-	cost         float64    // of all sessions
+	sessions     []*Session          // by ascending id
+	fences       []*Session          // of later shards; see fenceEarlierShards
+	ending       map[uint64]*Session // by id; see awaitEndResults
+	cost         float64             // of all sessions
 	ingressRates [hallCount]float64
 	spareRatio   float64 // of the fuller hall's spare ingress to that in use, as a minimum that rises slowly
 }
 
 func newShard(g *Gateway, index int, now time.Time, seed uint64) *Shard {
-	return &Shard{Index: index, gateway: g, createdAt: now, usedAt: now, random: rand.New(rand.NewPCG(seed, 0))}
+	return &Shard{
+		Index: index, gateway: g, createdAt: now, usedAt: now, random: rand.New(rand.NewPCG(seed, 0)),
+		ending: map[uint64]*Session{},
+	}
 }
 
 // GetAddress returns the address of a hall's origin, or "" while it is unknown.
@@ -84,6 +88,7 @@ func (s *Shard) GetAddress(hall int) string {
 
 // Tick judges the links. After it returns true, the shard has left the gateway and its links must be closed.
 func (s *Shard) Tick(now time.Time) (isRemoved bool) {
+	s.expireEnds(now)
 	s.mutex.RLock()
 	links, ingressRates, isUsed := s.links, s.ingressRates, len(s.sessions) > 0
 	s.mutex.RUnlock()
@@ -152,7 +157,7 @@ func (s *Shard) addSession(session *Session) {
 }
 
 func (s *Shard) removeSession(session *Session, isEnded bool) {
-	request := wire.Close{ID: session.id, Ended: isEnded, LastUnacked: session.getLastUnacked()}
+	request := session.makeClose(isEnded)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	position, _ := s.findPositionLocked(session.id)
@@ -221,6 +226,8 @@ func (s *Shard) HandleFrame(now time.Time, hall int, frame wire.Frame) error {
 		return dispatch(s, now, hall, frame, wire.ParsePartDemand, (*Session).handlePartDemandLocked)
 	case wire.TypeHeldParts:
 		return dispatch(s, now, hall, frame, wire.ParseHeldParts, (*Session).handleHeldPartsLocked)
+	case wire.TypeEndResult:
+		return s.handleEndResult(hall, frame)
 	case wire.TypeOpenResult:
 		return dispatch(s, now, hall, frame, wire.ParseOpenResult, (*Session).handleOpenResultLocked)
 	}
