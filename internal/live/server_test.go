@@ -241,7 +241,7 @@ func TestCopyOfCancelledRenditionIsNotCached(t *testing.T) {
 	subscription, stream := table.Subscribe("star", Lease{}, sink), table.Acquire("star")
 	subscription.Request(0, 0)
 	subscription.Cancel(0)
-	stream.TakeDemand(time.Now(), 0)
+	stream.TakeDemand(time.Now(), Linger{})
 	publishSegment(stream, 1, 7)
 	if subscription.Request(0, OldestCursor); len(sink.indexes) > 0 {
 		t.Errorf("delivered %v, expected nothing", sink.indexes)

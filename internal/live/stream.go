@@ -225,9 +225,14 @@ func (r *renditionState) awaitsRewind(now time.Time) bool {
 	return now.Sub(r.rewoundAt) < HoleTimeout && r.window.startsAbove(r.rewind)
 }
 
-// TakeDemand returns the stream's demand, and clears its rewinds. A rendition
-// stays active for linger after its last request; its segments are then dropped.
-func (s *Stream) TakeDemand(now time.Time, linger time.Duration) (demand Demand) {
+// Linger is for how long demand outlasts its last subscriber or request.
+type Linger struct {
+	Status    time.Duration
+	Rendition time.Duration // its segments are then dropped
+}
+
+// TakeDemand returns the stream's demand, and clears its rewinds.
+func (s *Stream) TakeDemand(now time.Time, linger Linger) (demand Demand) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, subscription := range s.subscriptions {
@@ -236,15 +241,15 @@ func (s *Stream) TakeDemand(now time.Time, linger time.Duration) (demand Demand)
 		}
 		demand.MayUseReserve = demand.MayUseReserve || subscription.lease.MayUseReserve
 	}
-	demand.Lingering = len(s.subscriptions) == 0 && now.Sub(s.idleSince) < linger
+	demand.Lingering = len(s.subscriptions) == 0 && now.Sub(s.idleSince) < linger.Status
 	demand.Active = len(s.subscriptions) > 0 || demand.Lingering
 	for index := range s.renditions {
 		r := &s.renditions[index]
-		if r.requestCount == 0 && now.Sub(r.idleSince) >= linger {
+		if r.requestCount == 0 && now.Sub(r.idleSince) >= linger.Rendition {
 			*r = renditionState{}
 			continue
 		}
-		arePartsLingering := r.partRequestCount == 0 && now.Sub(r.partsIdleSince) < linger
+		arePartsLingering := r.partRequestCount == 0 && now.Sub(r.partsIdleSince) < linger.Rendition
 		demand.Lingering = demand.Lingering || r.requestCount == 0 || arePartsLingering
 		demand.MayUseReserve = demand.MayUseReserve || r.requestCount > 0
 		rendition := RenditionDemand{

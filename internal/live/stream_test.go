@@ -36,7 +36,7 @@ func TestRewindIsTheCursorOfANewSourceUntilItIsAnswered(t *testing.T) {
 	expectDemand := func(afterIndex uint32, isRewind bool) {
 		t.Helper()
 		expected := RenditionDemand{Active: true, Cursor: Cursor{After: segment.NewSequence(1, afterIndex)}, Rewind: isRewind}
-		if actual := stream.TakeDemand(now, 0).Renditions[0]; actual != expected {
+		if actual := stream.TakeDemand(now, Linger{}).Renditions[0]; actual != expected {
 			t.Fatalf("demand is %+v, expected %+v", actual, expected)
 		}
 	}
@@ -56,10 +56,10 @@ func TestCursorAheadOfTheStreamIsNotThatOfALaterSource(t *testing.T) {
 	stream, now := table.Acquire("star"), table.Now()
 	stream.SetStatus(onAir)
 	table.Subscribe("star", Lease{}, discardingSink{}).Request(0, segment.NewSequence(1, 1000))
-	stream.TakeDemand(now, 0)
+	stream.TakeDemand(now, Linger{})
 	publishSegment(stream, 1, 5)
 	expected := RenditionDemand{Active: true, Cursor: Cursor{After: segment.NewSequence(1, 5)}}
-	if actual := stream.TakeDemand(now, 0).Renditions[0]; actual != expected {
+	if actual := stream.TakeDemand(now, Linger{}).Renditions[0]; actual != expected {
 		t.Errorf("demand is %+v, expected %+v", actual, expected)
 	}
 }

@@ -52,7 +52,7 @@ const (
 	SteadyTime = 2500 * time.Millisecond
 	// UpstreamLostTimeout is how long a stream has no source before its viewers are handed off.
 	UpstreamLostTimeout = 350 * time.Millisecond
-	// SubscriptionLinger keeps a subscription after its last viewer.
+	// SubscriptionLinger keeps a subscription after its last viewer. Outside the site it keeps only the status.
 	SubscriptionLinger = 3 * time.Second
 )
 

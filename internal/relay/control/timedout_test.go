@@ -41,7 +41,7 @@ func TestTimedOutBroadcasterCountsUntilItsStreamSettles(t *testing.T) {
 		if elapsed != expected {
 			t.Errorf("state %d: the broadcaster counted for %v, expected %v", state, elapsed, expected)
 		}
-		if stream.TakeDemand(time.Now(), 0).Active {
+		if stream.TakeDemand(time.Now(), live.Linger{}).Active {
 			t.Errorf("state %d: the subscription is still open", state)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
@@ -62,7 +63,7 @@ func TestFirstCopyTakesNothingFromAdmittedViewers(t *testing.T) {
 	if c.requireHint(variant); r.Admission.GetReserved() > ledger.PaceShare*testLinkRate {
 		t.Errorf("the relay has reserved %.0f of %.0f", r.Admission.GetReserved(), testLinkRate)
 	}
-	if c.stream.TakeDemand(time.Now(), time.Minute).Renditions[1].Active {
+	if c.stream.TakeDemand(time.Now(), live.Linger{Rendition: time.Minute}).Renditions[1].Active {
 		t.Error("the refused rendition is pulled from upstream")
 	}
 }

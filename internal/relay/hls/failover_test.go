@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
 	"github.com/vokalo-live/vokalo/internal/media/playlist/conformance"
 	"github.com/vokalo-live/vokalo/internal/segment"
@@ -178,7 +179,7 @@ func TestStreamIsPulledOnlyWhileAPlayerWatches(t *testing.T) {
 	r, variant := c.relays["edge-0"], c.join("edge-0", "?rendition=low")[0]
 	requirePulled := func(expected bool) {
 		t.Helper()
-		if actual := c.stream.TakeDemand(time.Now(), 0).Renditions[0].Active; actual != expected {
+		if actual := c.stream.TakeDemand(time.Now(), live.Linger{}).Renditions[0].Active; actual != expected {
 			t.Fatalf("the rendition is pulled: %t, expected %t", actual, expected)
 		}
 	}

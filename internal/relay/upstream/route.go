@@ -72,7 +72,7 @@ func (r *Router) reconcileRoute(current *route, now time.Time) {
 	if current.state == stateClosed {
 		return
 	}
-	demand := current.stream.TakeDemand(now, current.getLinger(now))
+	demand := current.stream.TakeDemand(now, r.getLinger(current, now))
 	if !demand.Active {
 		r.closeRoute(current)
 		return
@@ -124,16 +124,23 @@ func (r *Router) reconcileRoute(current *route, now time.Time) {
 	}
 }
 
-// getLinger returns 0 while a hall's own link is short. The subscribers may have moved to a parent that pulls the stream too.
-func (r *route) getLinger(now time.Time) time.Duration {
-	if slices.ContainsFunc(r.paths, func(p *path) bool { return p.source.isPacedHall(now) && p.source.getDelay() >= minDelay }) {
-		return 0
+// getLinger lets no media linger across the site's link, where it would double the bytes of a short session. A status
+// costs next to nothing, and lingers unless a link is short.
+func (r *Router) getLinger(current *route, now time.Time) (linger live.Linger) {
+	for _, p := range current.paths {
+		// The subscribers may have moved to a parent that pulls the stream too.
+		isHallShort := p.source.isPacedHall(now) && p.source.getDelay() >= minDelay
+		// A parent reserves the lowest rendition for the status alone, so queued viewers would keep it full.
+		keepsParentFull := current.requestedSince.IsZero() && p.source.isFull
+		if isHallShort || keepsParentFull {
+			return linger
+		}
 	}
-	// A parent reserves the lowest rendition for a subscription to the status alone, so queued viewers would keep it full.
-	if r.requestedSince.IsZero() && slices.ContainsFunc(r.paths, func(p *path) bool { return p.source.isFull }) {
-		return 0
+	linger.Status = timing.SubscriptionLinger
+	if r.self.Tier == topology.TierCentral {
+		linger.Rendition = timing.SubscriptionLinger
 	}
-	return timing.SubscriptionLinger
+	return linger
 }
 
 func (r *route) applyDemand(demand *live.Demand, now time.Time) {

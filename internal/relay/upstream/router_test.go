@@ -401,3 +401,20 @@ func TestRandomFaultsNeverRepeatOrAlterMedia(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyTheStatusLingersOutsideTheSite(t *testing.T) {
+	n := newNetwork(t, 1)
+	v, parent := n.startViewer(false)
+	v.subscription.Close()
+	n.run(timing.SubscriptionLinger - time.Second)
+	if v.expectSources(parent.ID); v.table.PeekRenditions(testStream) != 0 {
+		t.Error("the edge receives a rendition that has no viewer")
+	}
+	if parent.table.PeekRenditions(testStream) == 0 {
+		t.Error("the parent has dropped the rendition before SubscriptionLinger has passed")
+	}
+	next := v.addViewer(false)
+	if n.run(idleDelay); len(next.segments) != 1 {
+		t.Errorf("the next viewer has %d segments, expected 1", len(next.segments))
+	}
+}
