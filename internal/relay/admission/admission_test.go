@@ -215,18 +215,6 @@ func TestOnlyASurgeAdmitsLowAndOnlyWithConsent(t *testing.T) {
 	}
 }
 
-func TestColdStreamIsGatheredOnOneEdge(t *testing.T) {
-	c := newTestCluster(12, 1)
-	targets := map[string]bool{}
-	for id := range c.relays {
-		target, _ := c.join(id, ViewerRequest{Client: Client{Stream: "cold"}})
-		targets[target] = true
-	}
-	if len(targets) != 1 {
-		t.Fatalf("viewers went to %v, expected one edge", targets)
-	}
-}
-
 func TestClosedRelayAdmitsNobody(t *testing.T) {
 	c := newTestCluster(3, 1)
 	relay := c.relays["edge-0"]

@@ -50,6 +50,7 @@ type Decision struct {
 // Controller is one relay's admission state.
 type Controller struct {
 	self     topology.Node
+	selfHash uint64
 	settings Settings
 
 	mutex  sync.Mutex // guards all fields below; only exported methods lock it
@@ -71,6 +72,7 @@ type Controller struct {
 	revocable  revocable
 	queue      queue
 	popularity popularity
+	audiences  audienceEstimator
 	leaving    []*ledger.Entry // asked to move within leavingTime
 
 	upgradeStep time.Time // see SetUpgradeStep
@@ -83,7 +85,7 @@ func NewController(self topology.Node, settings Settings, seed uint64) *Controll
 	}
 	return &Controller{
 		self: self, settings: settings, random: rand.New(rand.NewPCG(seed, 0)), ledger: ledger.New(self),
-		popularity: popularity{counts: map[uint64]float64{}},
+		selfHash: topology.HashString(self.ID), audiences: audienceEstimator{sessionDuration: initialSessionDuration},
 	}
 }
 
@@ -148,7 +150,8 @@ func (c *Controller) Tick(now time.Time, evidence *ledger.Evidence) ledger.Estim
 	}
 	c.tickedAt = now
 	c.queue.advance(now, elapsed)
-	c.popularity.decay(elapsed)
+	c.popularity.decay(elapsed, demandHorizon)
+	c.audiences.arrivals.decay(elapsed, c.audiences.sessionDuration)
 	c.refreshStaleLoads(now)
 	c.refill.advance()
 	c.starts.advance(now, c.getSpareRate())

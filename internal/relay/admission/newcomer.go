@@ -73,15 +73,6 @@ func (c *Controller) recordArrival(n *newcomer) {
 	}
 }
 
-// selectGatherTarget returns the edge that serves the region's viewers of a stream that is cold here, or nil.
-func (c *Controller) selectGatherTarget(n *newcomer) *peer {
-	isCold := n.Rates == nil && !c.popularity.isHot(n.streamHash)
-	if !isCold || n.Pinned || n.Hops > 0 || c.self.Tier != topology.TierEdge {
-		return nil
-	}
-	return c.findGatherTarget(n.streamHash, n.cost.Rate)
-}
-
 // checkQueueOrder lets the viewers of other streams pass those of dominant streams, with a little capacity of their own.
 func (c *Controller) checkQueueOrder(n *newcomer) (priority ledger.Priority, hasReachedMinimumWait bool) {
 	if c.popularity.isDominant(n.streamHash) {
@@ -150,7 +141,11 @@ func (c *Controller) selectRedirect(n *newcomer) *peer {
 		return nil
 	}
 	if n.hasReachedMinimumWait || !c.accepting {
-		if target := c.drawSpillTarget(n.cost.Rate); target != nil {
+		target := c.selectNextGatherTarget(n)
+		if target == nil {
+			target = c.drawSpillTarget(n.cost.Rate)
+		}
+		if target != nil {
 			c.forecast.spilled += n.requestedRate
 			return target
 		}

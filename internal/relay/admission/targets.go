@@ -43,21 +43,6 @@ func (c *Controller) drawResumeTarget(avoided Tag) *peer {
 	return k.fallbacks.draw(c.random)
 }
 
-// findGatherTarget returns the edge of this region that gathers a cold stream, or nil if that is this relay.
-func (c *Controller) findGatherTarget(streamHash uint64, rate float64) (target *peer) {
-	var bestScore uint64
-	if c.ledger.GetFree(ledger.PriorityNewcomer) >= rate {
-		bestScore = topology.MixHash(streamHash ^ topology.HashString(c.self.ID))
-	}
-	for _, p := range c.cluster.regionEdges {
-		hasCapacity := !p.hasLoad || p.getFree(ledger.PriorityNewcomer) >= rate
-		if score := topology.MixHash(streamHash ^ p.hash); score > bestScore && hasCapacity {
-			target, bestScore = p, score
-		}
-	}
-	return target
-}
-
 // PickViewerTarget returns the base URL to hand off a viewer of the given rate to. It returns false once the capacity
 // elsewhere is used up until the next hint.
 func (c *Controller) PickViewerTarget(reason wire.HandoffReason, rate float64) (string, bool) {
