@@ -166,6 +166,7 @@ func (s *Server) answerPlaylist(e *exchange, now instant) *response {
 	// After a change of ladder, the stream may advance only in a rendition that is not pulled yet.
 	rendition := current.claim.getAnchor().FindRendition(version.ladder, min(e.variantIndex, p.Ceiling))
 	pulled := s.getStore(current.feed, rendition, now)
+	s.pullPreviousRendition(e, min(e.variantIndex, p.Ceiling), now)
 	version = current.feed.current.Load() // has the inventory of a store that is new
 	e.waitsFor = version
 	if version.hasDiverged && e.hasOtherPathway() {

@@ -1,0 +1,17 @@
+package hls
+
+import "github.com/vokalo-live/vokalo/internal/media/playlist"
+
+// pullPreviousRendition gets a feed that has listed nothing yet the last segments of the previous epoch, in the rendition
+// that variant carried there. A player that fails over just after a change of ladder is still owed them, and the present
+// rendition's index may not exist in that epoch. The store expires soon unless the player fetches from it.
+func (s *Server) pullPreviousRendition(e *exchange, variant int, now instant) {
+	f, status := e.session.feed, &e.waitsFor.status
+	if len(e.waitsFor.items) > 0 || status.PreviousLast == 0 || len(status.Previous.Renditions) == 0 {
+		return
+	}
+	index := e.session.claim.getAnchor().FindRendition(playlist.NewLadder(status.Previous.Renditions), variant)
+	if f.stores[index].Load() == nil && !s.isNewcomer(e) {
+		s.getStore(f, index, now).activeAt.Store(int64(now + mediaTimeout - storeTimeout))
+	}
+}
