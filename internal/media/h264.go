@@ -113,12 +113,18 @@ func splitUnit(data []byte, lengthSize int) (unit, rest []byte, missingSize int)
 
 // isIDR reports whether no later picture refers to one before picture.
 func isIDR(picture *Sample) bool {
+	unit := findFirstSlice(picture)
+	return unit != nil && unit[0]&0x1f == nalTypeIDR
+}
+
+// findFirstSlice returns the NAL unit of picture's first slice, or nil.
+func findFirstSlice(picture *Sample) []byte {
 	lengthSize := getLengthSize(picture.Config)
 	unit, rest, _ := splitUnit(picture.Data, lengthSize)
 	for unit != nil && unit[0]&0x1f > nalTypeIDR {
 		unit, rest, _ = splitUnit(rest, lengthSize)
 	}
-	return unit != nil && unit[0]&0x1f == nalTypeIDR
+	return unit
 }
 
 // ConvertAnnexB returns data with 4-byte length fields in place of start codes, if it has start codes

@@ -111,7 +111,10 @@ func (t *timeline) retime(clock *trackClock, sample *Sample) (moved bool) {
 	stamped := (input + clock.shift).Round(time.Microsecond)
 	moved = clock.shift != previousShift
 	if sample.Duration == 0 {
-		t.correctSkew(t.monitor.addSample(kind, stamped))
+		if clock.sampleCount > 0 {
+			t.monitor.addStep(kind, sample.DecodeTime-clock.input-clock.interval, moved)
+		}
+		t.correctSkew(t.monitor.addSample(kind, stamped, sample.ArrivalTime))
 	}
 	clock.advance(sample, stamped)
 	own.started, own.latest, own.interval = true, max(own.latest, sample.DecodeTime), clock.interval

@@ -59,6 +59,10 @@ func TestTracksAreInSyncAfterAnyFaultOfAClock(t *testing.T) {
 		start := time.Duration(rapid.IntRange(4000, 7000).Draw(t, "startMillis")) * time.Millisecond
 		length := time.Duration(rapid.OneOf(rapid.IntRange(1, 1500), rapid.IntRange(1500, 8000)).Draw(t, "lengthMillis")) * time.Millisecond
 		videoLatency := time.Duration(rapid.SampledFrom([]int{0, 150, 700, -200}).Draw(t, "videoLatencyMillis")) * time.Millisecond
+		// Video's clock pausing for less than a stall gives the same input as TestChangeOfCameraKeepsTimestamps.
+		if fault == "pause of the clock" && slices.Equal(kinds, []media.Kind{media.Video}) && length < 2200*time.Millisecond {
+			length += 2200 * time.Millisecond
+		}
 		input := c.send(func(sample *media.Sample) {
 			if slices.Contains(kinds, sample.Config.Kind) && sample.DecodeTime >= start {
 				switch isDuring := sample.DecodeTime < start+length; {
@@ -83,6 +87,52 @@ func TestTracksAreInSyncAfterAnyFaultOfAClock(t *testing.T) {
 			t.Fatalf("got %d pictures, expected %d", len(video), sentCount)
 		}
 	})
+}
+
+func TestChangeOfCameraKeepsTimestamps(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		c := newCapture(t, rapid.SampledFrom([]float64{15, 30, 60}).Draw(t, "fps"), 44100, 30*time.Second)
+		delays := rapid.SliceOfN(rapid.SampledFrom([]time.Duration{0, 130e6, 300e6, 700e6}), 4, 4).Draw(t, "delays")
+		const cameraTime = 7500 * time.Millisecond
+		var arrivalTime time.Duration // of the latest picture
+		input := c.send(func(sample *media.Sample) {
+			if sample.Config.Kind == media.Video {
+				arrivalTime = max(arrivalTime, sample.ArrivalTime+delays[sample.DecodeTime/cameraTime])
+				sample.ArrivalTime = arrivalTime
+			}
+		})
+		c.checkSync(t, packageSamples(t, input), 2*time.Millisecond)
+	})
+}
+
+func TestCameraThatDiscardsItsDelayedPicturesKeepsTimestamps(t *testing.T) {
+	const start, end, delay = 6 * time.Second, 14 * time.Second, 700 * time.Millisecond
+	c := newCapture(t, 30, 44100, 24*time.Second)
+	c.checkSync(t, packageSamples(t, c.send(func(sample *media.Sample) {
+		if sample.Config.Kind == media.Video && sample.DecodeTime >= start && sample.DecodeTime < end {
+			if sample.ArrivalTime += delay; sample.ArrivalTime >= end {
+				sample.ArrivalTime = -1
+			}
+		}
+	})), 2*time.Millisecond)
+}
+
+func TestSmallAudioGapsDoNotAddUp(t *testing.T) {
+	for _, isTimedByCount := range []bool{false, true} {
+		for _, period := range []int{50, 140, 470} { // frames, of which the first two are lost
+			c := newCapture(t, 30, 48000, 90*time.Second)
+			c.checkSync(t, packageSamples(t, c.send(func(sample *media.Sample) {
+				serial := min(getSerial(sample.Data), len(c.audio)-period/2)
+				if sample.Config.Kind != media.Audio || serial < period {
+					return
+				} else if serial%period < 2 && serial == getSerial(sample.Data) {
+					sample.ArrivalTime = -1
+				} else if isTimedByCount {
+					sample.DecodeTime -= sample.Config.GetAudioDuration(int64(2 * (serial / period)))
+				}
+			})), 200*time.Millisecond)
+		}
+	}
 }
 
 func TestAlternatingEncoderDelayDoesNotAdvanceTheTimeline(t *testing.T) {

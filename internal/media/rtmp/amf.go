@@ -26,11 +26,12 @@ const (
 	markerRecordSet   = 0x0e
 	markerXMLDocument = 0x0f
 	markerTypedObject = 0x10
+	markerAMF3        = 0x11
 
 	maxValueDepth = 32
 )
 
-// decodeValues returns the AMF0 values of body up to the first that is malformed or is AMF3. Package amf0 refuses a
+// decodeValues returns the AMF0 values of body up to the first that is malformed. Package amf0 refuses a
 // whole message for one date, long string, reference or typed object, and encoders send those in connect.
 // A date becomes its milliseconds, and a type that carries nothing of use becomes nil.
 func decodeValues(body []byte) (values amf0.Data) {
@@ -48,6 +49,9 @@ func decodeValues(body []byte) (values amf0.Data) {
 type valueDecoder struct {
 	rest   []byte
 	failed bool
+	// Later AMF3 values can refer to these.
+	strings []string
+	traits  []amf3Traits
 }
 
 func (d *valueDecoder) readBytes(size uint64) (field []byte) {
@@ -97,6 +101,8 @@ func (d *valueDecoder) readValue(depth int) any {
 		milliseconds := math.Float64frombits(d.readInteger(8))
 		d.readInteger(2) // time zone
 		return milliseconds
+	case markerAMF3:
+		return d.readAMF3Value(depth)
 	case markerReference:
 		d.readInteger(2)
 	case markerNull, markerUndefined, markerUnsupported, markerMovieClip, markerRecordSet:

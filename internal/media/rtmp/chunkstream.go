@@ -20,6 +20,7 @@ const (
 	typeSetPeerBandwidth = 6
 	typeAudio            = 8
 	typeVideo            = 9
+	typeDataAMF3         = 15
 	typeCommandAMF3      = 17
 	typeData             = 18
 	typeCommand          = 20

@@ -18,8 +18,9 @@ const (
 // command is a decoded command message. Its zero value stands for any other message.
 type command struct {
 	name          string
-	transactionID float64 // 0 if the peer expects no _result
-	argument      string  // the first after the command object; a stream key, which may hold a token
+	transactionID float64     // 0 if the peer expects no _result
+	properties    amf0.Object // the command object
+	argument      string      // the first after the command object; a stream key, which may hold a token
 }
 
 func parseCommand(m message) (command, error) {
@@ -32,6 +33,7 @@ func parseCommand(m message) (command, error) {
 	}
 	var c command
 	c.transactionID, _ = values[1].(float64)
+	c.properties = convertToObject(values[2])
 	c.argument, _ = values[3].(string)
 	if c.name, _ = values[0].(string); c.name == "" {
 		return c, fmt.Errorf("command of %d bytes has no name or is above the limit of %d", len(m.body), maxCommandSize)
@@ -50,6 +52,7 @@ func (c *connection) answerCommand(request command) error {
 	var err error
 	switch request.name {
 	case "connect":
+		c.application = getApplication(request)
 		return c.acceptConnect(request.transactionID)
 	case "publish", "play", "_result", "_error", "onStatus":
 		return nil

@@ -33,6 +33,7 @@ type connection struct {
 	messages  *messageReader
 	demultiplexer
 	limits       inputLimits
+	application  string // of the connect command; it may hold a token
 	isPublishing bool
 	chunkSize    int // of outgoing messages
 
@@ -82,7 +83,7 @@ func (c *connection) exchangeHandshake() error {
 	return err
 }
 
-// readStreamKey answers commands up to publish, and returns that command's stream key, which may hold a token.
+// readStreamKey answers commands up to publish, and returns the result of joinAddress, which may hold a token.
 func (c *connection) readStreamKey() (string, error) {
 	for {
 		switch request, err := c.handleMessage(); {
@@ -91,7 +92,7 @@ func (c *connection) readStreamKey() (string, error) {
 		case request.name == "play":
 			return "", media.NewInputError("this server takes RTMP publishers only: watch over HTTP")
 		case request.name == "publish":
-			return request.argument, nil
+			return joinAddress(c.application, request.argument), nil
 		}
 	}
 }
@@ -112,7 +113,7 @@ func (c *connection) handleMessage() (request command, err error) {
 		if c.isPublishing {
 			err = c.addAggregate(m)
 		}
-	case typeData:
+	case typeData, typeDataAMF3:
 		if c.setMetadata(m.body); !c.isPublishing && len(c.samples) > 1 {
 			c.samples = slices.Delete(c.samples, 0, len(c.samples)-1) // nothing reads them yet
 		}

@@ -164,6 +164,7 @@ func TestMetadataWithEveryValueTypeKeepsItsBitrate(t *testing.T) {
 
 func FuzzDecodeValues(f *testing.F) {
 	f.Add([]byte(everyValueType))
+	f.Add([]byte(amf3Metadata[1:]))
 	f.Fuzz(testutil.LimitCost(func(t *testing.T, body []byte) {
 		if expected, err := amf0.Unmarshal(body); err == nil && len(body) <= maxValueDepth && len(decodeValues(body)) != len(expected) {
 			t.Errorf("got %v, expected as many values as %v", decodeValues(body), expected)

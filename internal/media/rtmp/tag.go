@@ -1,6 +1,7 @@
 package rtmp
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"strconv"
@@ -31,8 +32,13 @@ const (
 	multitrackManyCodecs = 2
 )
 
-// maxDroppedAudioCount is about 5 s of audio.
-const maxDroppedAudioCount = 250
+const (
+	// maxDroppedAudioCount is about 5 s of audio.
+	maxDroppedAudioCount = 250
+	// Some encoders state bitrates in bit/s. No live encoder means kbit/s by these values or higher ones.
+	minVideoBitsPerSecond = 100_000
+	minAudioBitsPerSecond = 8000
+)
 
 var (
 	errTruncatedTag  = media.NewInputError("an RTMP audio or video message is truncated")
@@ -61,6 +67,8 @@ type demultiplexer struct {
 	samples       []media.Sample // output
 	// parameterSets are the NAL units that a video track has sent before it had a configuration.
 	parameterSets     map[trackKey][]byte
+	restorers         map[trackKey]*media.DecodeTimeRestorer
+	hasAudioConfig    bool
 	droppedAudioCount int
 	packetCount       int // of the current message
 
@@ -120,7 +128,7 @@ func (d *demultiplexer) addAggregate(aggregate message) error {
 			if err := d.addMessage(m); err != nil {
 				return err
 			}
-		case typeData:
+		case typeData, typeDataAMF3:
 			d.setMetadata(m.body)
 		}
 		if err := d.countPacket(); err != nil {
@@ -183,14 +191,29 @@ func (d *demultiplexer) addEnhanced(p packet, packetType byte, rest []byte) erro
 		if truncated {
 			return errTruncatedTag
 		}
-		if string(codec) != expectedCodec {
-			return media.NewCodecError(p.kind, string(codec))
+		var err error
+		if string(codec) == expectedCodec {
+			err = d.addPacket(p)
+		} else {
+			err = d.refusePacket(p, media.NewCodecError(p.kind, string(codec)))
 		}
-		if err := d.addPacket(p); err != nil {
+		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// refusePacket returns cause, unless p is of a further audio track, which is never used beside one in AAC.
+// That one's sequence header may still follow the first few.
+func (d *demultiplexer) refusePacket(p packet, cause error) error {
+	if p.kind != media.Audio || p.id == 0 {
+		return cause
+	}
+	if d.droppedAudioCount++; d.droppedAudioCount > maxDroppedAudioCount && !d.hasAudioConfig {
+		return cause
+	}
+	return d.countPacket()
 }
 
 func (d *demultiplexer) addPacket(p packet) error {
@@ -248,7 +271,7 @@ func (d *demultiplexer) addAudio(p packet, sample media.Sample) error {
 
 // dropAudio accounts for a frame that nothing describes. A sequence header may still follow the first few.
 func (d *demultiplexer) dropAudio() error {
-	if d.droppedAudioCount++; d.droppedAudioCount > maxDroppedAudioCount {
+	if d.droppedAudioCount++; d.droppedAudioCount > maxDroppedAudioCount && !d.hasAudioConfig {
 		return media.NewInputError("%d AAC frames arrived with neither a sequence header nor ADTS headers: with ffmpeg, add -flags +global_header", d.droppedAudioCount)
 	}
 	return nil
@@ -271,6 +294,7 @@ func (d *demultiplexer) addVideo(p packet, sample media.Sample) error {
 		}
 		sample.Config = d.configs[p.trackKey]
 	}
+	d.restorers[p.trackKey].Restore(&sample)
 	d.samples = append(d.samples, sample)
 	return nil
 }
@@ -283,11 +307,17 @@ func (d *demultiplexer) setConfig(p packet) error {
 		return nil // the parameter sets follow in band
 	}
 	config, err := parseConfig(p.body, d.getBitrate(prefix, p.id))
-	if err != nil {
+	if err != nil && d.configs[p.trackKey] != nil {
 		return err
+	} else if err != nil {
+		return d.refusePacket(p, err)
 	}
+	d.hasAudioConfig = d.hasAudioConfig || p.kind == media.Audio
 	if d.configs == nil {
-		d.configs = map[trackKey]*media.Config{}
+		d.configs, d.restorers = map[trackKey]*media.Config{}, map[trackKey]*media.DecodeTimeRestorer{}
+	}
+	if p.kind == media.Video && d.restorers[p.trackKey] == nil {
+		d.restorers[p.trackKey] = new(media.DecodeTimeRestorer)
 	}
 	d.configs[p.trackKey] = config
 	d.samples = append(d.samples, media.Sample{Track: p.id, Config: config})
@@ -304,10 +334,14 @@ func (d *demultiplexer) getProperties(prefix string, trackID int) amf0.Object {
 
 func (d *demultiplexer) getBitrate(prefix string, trackID int) uint64 {
 	// The specification says kbit/s; ffmpeg divides by 1024.
-	if rate, _ := d.getProperties(prefix, trackID).GetFloat64(prefix + "datarate"); rate > 0 && rate < 1e9 {
-		return uint64(rate * 1000)
+	rate, _ := d.getProperties(prefix, trackID).GetFloat64(prefix + "datarate")
+	switch {
+	case !(rate > 0 && rate < 1e9):
+		return 0
+	case rate >= minVideoBitsPerSecond || prefix == "audio" && rate >= minAudioBitsPerSecond:
+		return uint64(rate)
 	}
-	return 0
+	return uint64(rate * 1000)
 }
 
 // setMetadata keeps the properties of an onMetaData message. Metadata is only a hint, so errors are ignored.
@@ -315,7 +349,8 @@ func (d *demultiplexer) setMetadata(body []byte) {
 	if len(body) > maxCommandSize {
 		return
 	}
-	values := decodeValues(body)
+	// In an AMF3 message, a format selector of 0 precedes the values. The first of those is never a number.
+	values := decodeValues(bytes.TrimPrefix(body, []byte{0}))
 	if count := len(values); count >= 2 && values[count-2] == "onMetaData" {
 		d.metadata = convertToObject(values[count-1])
 		d.announceAudio()

@@ -129,7 +129,9 @@ func newDeclaration(firstSegment []media.Chunk, overrides []uint64, tokenBitrate
 	if len(overrides) > 0 && len(overrides) != len(d.renditions) {
 		return d, media.NewInputError("bitrate lists %d values, but the encoder sends %d renditions", len(overrides), len(d.renditions))
 	}
-	for index, measured := range measureBitrates(firstSegment)[layout.DerivedCount:] {
+	measuredBitrates := measureBitrates(firstSegment)[layout.DerivedCount:]
+	statedRatio := findStatedRatio(d.renditions, measuredBitrates)
+	for index, measured := range measuredBitrates {
 		rendition := &d.renditions[index]
 		estimate := estimateBitrate(*rendition, measureFrameRate(firstSegment, layout.DerivedCount+index))
 		switch {
@@ -141,12 +143,23 @@ func newDeclaration(firstSegment []media.Chunk, overrides []uint64, tokenBitrate
 			return d, newBitrateError(rendition.Name, float64(rendition.Bitrate), d.limit)
 		case rendition.Bitrate > 0:
 			rendition.Bitrate = addStatedMargin(rendition.Bitrate)
+		case statedRatio > 0:
+			rendition.Bitrate = max(min(addStatedMargin(uint64(statedRatio*measured)), estimate), uint64(measuredMargin*measured))
 		default:
 			rendition.Bitrate = max(estimate, uint64(measuredMargin*measured))
 		}
 		d.floors = append(d.floors, min(estimate, rendition.Bitrate))
 	}
 	return d.replaceDerived(layout).clamp(), nil
+}
+
+// findStatedRatio returns the highest ratio of a rendition's stated bitrate to its measured one, or 0 if none states any.
+// ffmpeg states only its first track's. The others encode the same scene, and so use a similar share of theirs.
+func findStatedRatio(renditions []segment.Rendition, measuredBitrates []float64) (ratio float64) {
+	for index, rendition := range renditions {
+		ratio = max(ratio, float64(rendition.Bitrate)/max(measuredBitrates[index], minBitrate))
+	}
+	return ratio
 }
 
 // raise returns the declaration that replaces d, given the segment that exceeded it.

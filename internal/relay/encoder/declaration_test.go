@@ -57,6 +57,17 @@ func TestEstimateCoversOrdinaryEncoderSettings(t *testing.T) {
 	}
 }
 
+func TestTracksWithoutAStatedBitrateFollowTheOneThatHasIt(t *testing.T) {
+	layout := &media.Layout{Renditions: []segment.Rendition{{Width: 640, Height: 360}, {Width: 1280, Height: 720, Bitrate: 2_200_000}}}
+	// The scene takes half of 300 and 2,200 kbit/s.
+	chunk := media.Chunk{Layout: layout}
+	chunk.Duration, chunk.Parts = time.Second, [][]byte{make([]byte, 150_000/8), make([]byte, 1_100_000/8)}
+	d, err := newDeclaration([]media.Chunk{chunk}, nil, 0)
+	if expected := addStatedMargin(300_000); err != nil || d.renditions[0].Bitrate != expected {
+		t.Errorf("declared %+v with error %v, expected %d bit/s first", d.renditions, err, expected)
+	}
+}
+
 func TestEstimateFollowsTheFrameRate(t *testing.T) {
 	run := testRun{modify: describeAs720p(func(sample *media.Sample) (time.Duration, error) {
 		if sample.Config.Kind == media.Video {
