@@ -26,6 +26,7 @@ type Stream struct {
 	mutex         sync.Mutex
 	status        wire.Status
 	showEnds      []wire.ShowEnd // see ShowEndSink
+	ended         endedShow
 	subscriptions []*Subscription
 	renditions    [segment.MaxRenditions]renditionState
 	idleSince     time.Time // when the last subscription closed
@@ -69,6 +70,9 @@ func (s *Stream) GetNewestEntry(rendition uint8) *Entry {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	window := s.renditions[rendition].window
+	if window.GetNewest() <= s.ended.LastSequence { // of an earlier show
+		return nil
+	}
 	return window.Find(window.GetNewest())
 }
 
@@ -117,10 +121,8 @@ func (s *Stream) BeginBroadcast(previous, status wire.Status) {
 func (s *Stream) applyStatusLocked(status wire.Status) {
 	isOver := s.status.State == wire.StateEnded || s.status.State == wire.StateExpired
 	isUnrelated := status.Broadcast.Epoch > s.status.Broadcast.Epoch && status.Previous.Epoch == 0
-	if isOver && isUnrelated { // no viewer is owed its segments, and an operator may have deleted them
-		for index := range s.renditions {
-			s.renditions[index].window = nil
-		}
+	if isOver && isUnrelated {
+		s.leaveBroadcastLocked(&status)
 	}
 	s.status = status
 	s.isOnAir.Store(status.State.IsOnAir())
@@ -178,7 +180,8 @@ func (s *Stream) insertLocked(entry *Entry) {
 		return
 	}
 	previous, firstPart := r.window.Find(entry.Sequence), 0
-	isSuperseded := entry.Sequence.Epoch() < r.window.GetNewest().Epoch() && entry.Sequence > s.status.PreviousLast
+	lastOwed := max(s.status.PreviousLast, s.ended.LastSequence)
+	isSuperseded := entry.Sequence.Epoch() < r.window.GetNewest().Epoch() && entry.Sequence > lastOwed
 	if isSuperseded || !r.window.Insert(entry, entry.ArrivedAt) {
 		return
 	}

@@ -66,6 +66,7 @@ func (t *Table) Subscribe(name string, lease Lease, sink Sink) *Subscription {
 	defer stream.mutex.Unlock()
 	stream.subscriptions = append(stream.subscriptions, subscription)
 	subscription.passShowEnds()
+	subscription.passEndedShow()
 	sink.HandleStatus(stream.status)
 	if len(stream.subscriptions) == 1 || lease.Slot != "" || lease.MayUseReserve {
 		t.onDemand(name)
@@ -189,6 +190,9 @@ func (s *Subscription) replayExpired(rendition uint8, at time.Time) {
 		return
 	}
 	for _, entry := range s.stream.renditions[rendition].window {
+		if entry.Sequence <= s.stream.ended.LastSequence {
+			continue // of an earlier show
+		}
 		if entry.isExpired(at) && (state == wire.StateInterrupted || at.Sub(entry.EndedAt) < maxEndedAge) {
 			s.passCached(entry, Cursor{})
 		}

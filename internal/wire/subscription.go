@@ -168,7 +168,11 @@ type StreamStatus struct {
 
 // AppendFrame implements Message.
 func (m StreamStatus) AppendFrame(buffer []byte) []byte {
-	e := BeginFrame(buffer, TypeStreamStatus)
+	return m.appendFrame(buffer, TypeStreamStatus)
+}
+
+func (m StreamStatus) appendFrame(buffer []byte, frameType Type) []byte {
+	e := BeginFrame(buffer, frameType)
 	e.PutUint(m.ID)
 	e.PutUint(uint64(m.State))
 	e.PutBroadcast(&m.Broadcast)

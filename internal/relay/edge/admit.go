@@ -223,6 +223,7 @@ func (c *Core) refuseUnknownStream(join *Join) Outcome {
 // checkStatus refuses a stream that cannot be watched, and otherwise fills in query's rates.
 func (c *Core) checkStatus(join *Join, status *wire.Status) Outcome {
 	request, query := join.Request, &join.query
+	c.selectEndedShow(join, status)
 	switch {
 	case c.Upstream.IsLost(request.Stream):
 		return refuseAsUnavailable("this relay has no upstream for stream %q", request.Stream)
@@ -233,7 +234,7 @@ func (c *Core) checkStatus(join *Join, status *wire.Status) Outcome {
 		return c.refuseUnknownStream(join)
 	case status.State == wire.StateUnknown || status.Broadcast.Epoch < max(request.After.Epoch(), join.findResumedEpoch(status)):
 		return refuseAsUnavailable("the origins do not know stream %q at present", request.Stream)
-	case !c.canSendLastSegments(join, status):
+	case !c.canSendLastSegments(join, status) && !join.isHandoffAtEnd(status):
 		return refuseAsEnded(request, status.LastSequence)
 	}
 	join.selectBroadcast(status)

@@ -16,6 +16,24 @@ func (j *Join) findResumedEpoch(status *wire.Status) uint32 {
 	return uint32(max(int64(status.Broadcast.Epoch)+int64(int16(j.ticketEpoch-uint16(status.Broadcast.Epoch))), 0))
 }
 
+// selectEndedShow replaces status by that of the resume's own show, if a later one has just followed it.
+func (c *Core) selectEndedShow(join *Join, status *wire.Status) {
+	epoch := max(join.findResumedEpoch(status), join.Request.After.Epoch())
+	if !join.query.Resume || !status.FollowsShowOf(epoch) {
+		return
+	}
+	if ended := c.Table.PeekEndedShow(join.Request.Stream); ended.Broadcast.Epoch >= epoch {
+		*status = ended
+	}
+}
+
+// isHandoffAtEnd reports whether j follows a handoff within the broadcast that status has ended. It is admitted only to
+// be sent the end, since a viewer returns to its old relay after any refusal, and that one may be cut off.
+func (j *Join) isHandoffAtEnd(status *wire.Status) bool {
+	isOfBroadcast := j.findResumedEpoch(status) == status.Broadcast.Epoch
+	return j.Request.Handoff == wire.HandoffUpstreamLost && j.Price == nil && status.State == wire.StateEnded && isOfBroadcast
+}
+
 // canSendLastSegments reports whether a resume of a broadcast that is over lacks segments that may still be cached.
 func (c *Core) canSendLastSegments(join *Join, status *wire.Status) bool {
 	const maxCachedCount = segment.Sequence(timing.Retention / timing.NominalSegmentDuration)

@@ -36,3 +36,23 @@ func TestResumeDoesNotEnterTheNextShow(t *testing.T) {
 		}
 	}
 }
+
+func TestResumeIsAdmittedToItsEndedShowWhileTheNextIsOnAir(t *testing.T) {
+	ended := wire.Status{State: wire.StateEnded, Broadcast: liveStatus.Broadcast, LastSequence: 2<<32 | 19}
+	later := liveStatus
+	later.Broadcast.Epoch, later.Show = 3, 3
+	for _, test := range []struct {
+		missingCount segment.Sequence
+		handoff      wire.HandoffReason
+		isAdmitted   bool
+	}{{1, "", true}, {0, "", false}, {0, wire.HandoffUpstreamLost, true}} {
+		c := newTestCore(t)
+		c.Table.Acquire("star").RecordEndedShow(ended)
+		request := c.newResume("star", "low")
+		request.After, request.Handoff = ended.LastSequence-test.missingCount, test.handoff
+		outcome := c.Decide(&edge.Join{Request: &request}, later)
+		if acceptance := outcome.Acceptance; (acceptance != nil) != test.isAdmitted || test.isAdmitted && acceptance.Broadcast.Epoch != 2 {
+			t.Errorf("%+v got acceptance %+v and refusal %v", test, acceptance, outcome.Refusal)
+		}
+	}
+}

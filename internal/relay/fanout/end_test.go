@@ -36,3 +36,24 @@ func TestEndOfAShow(t *testing.T) {
 		})
 	}
 }
+
+func TestRelayThatHasMissedTheEndSendsTheEndedShowsLastSegment(t *testing.T) {
+	e := newVirtualEdge(t, nil)
+	v := e.attachViewer(false)
+	e.streamParts(0, partsPerSegment)
+	e.stream.RecordEndedShow(wire.Status{State: wire.StateEnded, Broadcast: segment.Broadcast{Epoch: 1}, LastSequence: getSequence(1)})
+	e.stream.SetStatus(wire.Status{State: wire.StateLive, Broadcast: segment.Broadcast{Epoch: 2}, Show: 2})
+	e.run(timing.HoleTimeout / 2)
+	e.deliverPart(1, partsPerSegment-1, "")
+	e.run(timing.HoleTimeout)
+	v.expectRecords("segment 0, segment 1, end")
+}
+
+func TestSegmentThatPrecedesItsEpochsStatusIsHeldBack(t *testing.T) {
+	e := newVirtualEdge(t, nil)
+	v := e.attachViewer(false)
+	e.streamParts(0, partsPerSegment)
+	e.deliverPart(1<<32, partsPerSegment-1, "") // the first of epoch 2
+	e.run(timing.HoleTimeout)
+	v.expectRecords("segment 0")
+}

@@ -102,6 +102,9 @@ func (f *feed) applyStatus(status wire.Status) {
 	} else if !status.FollowsShowOf(f.ended.Broadcast.Epoch) {
 		f.ended = wire.Status{} // its show continues
 	}
+	if ended := f.worker.table.PeekEndedShow(f.name); status.State.IsOnAir() && ended.Broadcast.Epoch > f.ended.Broadcast.Epoch {
+		f.ended, f.endedAt = ended, f.worker.table.Now()
+	}
 	f.status = status
 	if isNewEpoch {
 		f.epochAt = f.worker.table.Now()

@@ -86,10 +86,10 @@ func (v *Viewer) keepsUp(now time.Time) bool {
 // selectNext also completes an upgrade, if the next record starts a segment with a keyframe.
 func (v *Viewer) selectNext(now time.Time) step {
 	next := v.cursor.selectNext(v.group.window, now)
-	if v.epoch < v.feed.status.Broadcast.Epoch {
-		if next.entry != nil && next.entry.Sequence.Epoch() > v.epoch {
-			return step{} // its index may name another rendition; see followBroadcast
-		}
+	// A segment can precede its epoch's status, if that is an end. Its index may name another rendition; see followBroadcast.
+	if next.entry != nil && next.entry.Sequence.Epoch() > v.epoch {
+		return step{}
+	} else if v.epoch < v.feed.status.Broadcast.Epoch {
 		return next
 	}
 	if v.upgrade != nil && next.entry != nil && next.firstPart == 0 && next.entry.Independent && len(v.upgrade.window) > 0 {

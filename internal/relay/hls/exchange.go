@@ -84,7 +84,7 @@ func (s *Server) begin(e *exchange, r request, isHead bool, now instant) *respon
 func (s *Server) answer(e *exchange, now instant) (answer *response) {
 	e.waitsFor = e.session.feed.current.Load()
 	switch {
-	case e.needsSuccessor():
+	case e.needsSuccessor() || s.needsEndedShow(e):
 		s.discardSession(e.session)
 		return s.begin(e, e.request, e.isHead, now)
 	case e.waitsFor.isExpired || e.session.precedesShow(e.waitsFor):

@@ -81,6 +81,8 @@ type feed struct {
 	changes delivery.Signal // fires when current is replaced
 	stores  [segment.MaxRenditions]atomic.Pointer[store]
 	isShed  atomic.Bool // the stream has stalled because a shared link is short
+	// isOfEndedShow: it is from acquireSessionFeed, and keeps its first status.
+	isOfEndedShow bool
 	// isIdle: every player has left, so no rendition is pulled. It is written under Server.mutex.
 	isIdle atomic.Bool
 

@@ -59,6 +59,7 @@ func (s *Server) tick(now instant, isDraining bool) {
 	}
 	if isDue {
 		s.sweepSessions(now)
+		s.retryLostRequests()
 		s.reportUpgradeStep(now)
 		s.shareVouchers(now)
 		return
@@ -69,6 +70,15 @@ func (s *Server) tick(now instant, isDraining bool) {
 }
 
 // The methods of Server below need Server.mutex, except handleCancel.
+
+// retryLostRequests redirects the requests that wait for a segment of a lost stream, once their sessions are handed off.
+func (s *Server) retryLostRequests() {
+	for _, f := range s.feeds {
+		if f.isLost {
+			f.changes.Fire()
+		}
+	}
+}
 
 func (s *Server) sweepSessions(now instant) {
 	s.sweptAt = now

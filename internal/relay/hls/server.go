@@ -76,9 +76,10 @@ type Server struct {
 	cdnPeers            cdnPeers
 	metrics             metrics
 
-	mutex         sync.RWMutex
-	sessions      map[string]*session // by session.ticket
-	feedsByStream map[string]*feed    // those that new sessions join
+	mutex              sync.RWMutex
+	sessions           map[string]*session // by session.ticket
+	feedsByStream      map[string]*feed    // those that new sessions join
+	endedFeedsByStream map[string]*feed    // see acquireSessionFeed
 	// feeds and ordered are in the order of creation, so that a tick does not depend on a map's. ordered has the
 	// sessions, and until the next tick also removed ones.
 	feeds         []*feed
@@ -101,7 +102,8 @@ type Server struct {
 func NewServer(options Options) *Server {
 	s := &Server{
 		Options: options, clock: newClock(options.Now), random: rand.New(rand.NewPCG(options.Seed, 0)),
-		sessions: map[string]*session{}, feedsByStream: map[string]*feed{}, unlistedWeights: map[uint64]float64{},
+		sessions: map[string]*session{}, feedsByStream: map[string]*feed{},
+		endedFeedsByStream: map[string]*feed{}, unlistedWeights: map[uint64]float64{},
 	}
 	factory := promauto.With(options.Registerer)
 	newCounter := func(name, help string) prometheus.Counter {

@@ -141,7 +141,7 @@ func (s *Server) addSession(stream, ticket string, c claim, entry *ledger.Entry,
 		entry = s.Admission.Open(s.Now(), stream, ledger.Cost{Kind: ledger.KindPlaylist})
 	}
 	added := &session{
-		server: s, claim: c, ticket: strings.Clone(ticket), feed: s.acquireFeed(stream, now), entry: entry,
+		server: s, claim: c, ticket: strings.Clone(ticket), feed: s.acquireSessionFeed(stream, c, now), entry: entry,
 		startedAt: s.Now(), departedNumber: s.departed.findListedNumber(ticket),
 	}
 	s.Admission.SetSession(entry, added)
@@ -219,5 +219,7 @@ func (s *Server) releaseFeed(f *feed) {
 	s.feeds = slices.DeleteFunc(s.feeds, func(other *feed) bool { return other == f })
 	if s.feedsByStream[f.stream] == f {
 		delete(s.feedsByStream, f.stream)
+	} else if s.endedFeedsByStream[f.stream] == f {
+		delete(s.endedFeedsByStream, f.stream)
 	}
 }

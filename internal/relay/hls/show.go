@@ -105,5 +105,6 @@ func (e *exchange) needsSuccessor() bool {
 	if successor == nil || e.isCDN {
 		return successor != nil
 	}
-	return e.kind != resourceMedia && (!e.session.hasListed.Load() || !isLaterShow(successor, &e.waitsFor.status))
+	isOfShow := e.session.hasListed.Load() || e.session.claim.beganBy(e.waitsFor.status.Broadcast.Epoch)
+	return e.kind != resourceMedia && (!isOfShow || !isLaterShow(successor, &e.waitsFor.status))
 }

@@ -66,7 +66,11 @@ func TestShowThatFollowsAtOnceHasItsOwnPlaylist(t *testing.T) {
 			c.requireEpoch(c.join("edge-0", "?rendition=low")[0], 2, false)
 			c.relays["edge-0"].advanceFeeds(endDelay)
 			c.requireEpoch(variants[0], 1, true)
-			if _, text := c.fetch(variants[1], http.StatusOK); text != playlist.Header+endTag {
+			if isEndSeen {
+				c.beginRequest("edge-1", variants[1])
+				c.relays["edge-1"].advanceFeeds(endDelay)
+				c.requireEpoch(variants[1], 1, true)
+			} else if _, text := c.fetch(variants[1], http.StatusOK); text != playlist.Header+endTag {
 				t.Errorf("the first show's redundant variant is\n%s", text)
 			}
 		})
@@ -146,9 +150,7 @@ func TestFailoverToARelayWithoutTheShowListsItsEndAsGaps(t *testing.T) {
 			c.index, c.number = 4, firstNumber+4 // segments that no cache has
 			endShow(c)
 			proceed(c)
-			request, err := parseTarget(strings.TrimPrefix(variant, r.url))
-			requireNoError(t, err)
-			r.begin(new(exchange), request, false, r.getInstant())
+			c.beginRequest("edge-1", variant)
 			r.advanceFeeds(endDelay)
 			_, text := c.fetch(variant, http.StatusOK)
 			count := len(uriPattern.FindAllString(text, -1))

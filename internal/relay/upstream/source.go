@@ -263,6 +263,12 @@ func (c *Connection) HandleFrame(now time.Time, frame wire.Frame) error {
 			p.route.stream.RecordShowEnd(message.ShowEnd)
 		}
 		return err
+	case wire.TypeEndedShow:
+		message, err := wire.ParseStreamStatus(frame)
+		if p := c.findPath(message.ID); err == nil && p != nil {
+			p.route.stream.RecordEndedShow(message.Status)
+		}
+		return err
 	case wire.TypeRejection:
 		message, err := wire.ParseRejection(frame)
 		if p := c.findPath(message.ID); err == nil && p != nil {
