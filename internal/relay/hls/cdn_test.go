@@ -105,7 +105,7 @@ func TestCDNRefusesWhatWouldBypassItsCache(t *testing.T) {
 	uri := c.listURIs(variant)[0]
 	directory, name := uri[:strings.LastIndex(uri, "/")+1], uri[strings.LastIndex(uri, "/")+1:]
 	for address, expectedStatus := range map[string]int{
-		uri + "?x=1": http.StatusBadRequest, variant + "?_HLS_msn=104": http.StatusBadRequest,
+		uri + "?CMCD=sf%3Dh": http.StatusOK, variant + "?_HLS_msn=200": http.StatusOK,
 		strings.Replace(uri, "/1/", "/01/", 1):                 http.StatusBadRequest,
 		strings.Replace(variant, "live-", "live-0", 1):         http.StatusBadRequest,
 		strings.Replace(uri, "/1/", ".a/1/", 1):                http.StatusUnauthorized,

@@ -83,6 +83,11 @@ func (s *Server) parseJoin(x *delivery.Exchange, stream, rawQuery string) (j *jo
 	clusterTime, _ := s.Keys.TicketClock.Read(j.claim.issuedAt)
 	j.claim.clusterTime = clusterTime.Truncate(time.Millisecond)
 	j.claim.canFailOver, j.claim.quirk = identifyPlayer(&x.Request)
+	if player := j.query.Get("player"); player == "basic" {
+		j.claim.canFailOver = false
+	} else if player != "" {
+		return j, fmt.Errorf("player is %.20q, expected basic or no value", player)
+	}
 	// A native viewer's ticket is for one connection, which a resume replaces. Each HLS join would add a session.
 	ticket, _ := s.Keys.VerifyTicket(j.Ticket, stream, s.Now()) // admission refuses an invalid one
 	if ticket.Kind == auth.TicketResume || ticket.Kind == auth.TicketDisplaced {

@@ -16,7 +16,8 @@ var basicPlayers = []struct {
 	{"Lavf/", playlist.QuirkReloadsInit}, {"libmpv", playlist.QuirkReloadsInit}, {"VLC/", playlist.QuirkForgetsInit}, {"GStreamer", playlist.QuirkKeepsTimeline},
 }
 
-// identifyPlayer takes a player that it does not know to follow the specification.
+// identifyPlayer takes a player that it does not know to follow the specification. An app may set its own User-Agent, so
+// the other headers of a player's HTTP library count too.
 func identifyPlayer(request *delivery.Request) (canFailOver bool, quirk playlist.Quirk) {
 	agent := request.GetField("User-Agent")
 	for _, player := range basicPlayers {
@@ -29,5 +30,11 @@ func identifyPlayer(request *delivery.Request) (canFailOver bool, quirk playlist
 	if isElement && strings.Contains(agent, "Chrome/") {
 		return false, playlist.QuirkStartsBlindly
 	}
-	return true, 0
+	// Apple's player may send Icy-MetaData too.
+	if request.GetField("Icy-MetaData") == "" || request.GetField("X-Playback-Session-Id") != "" {
+		return true, 0
+	} else if request.GetField("Range") == "bytes=0-" {
+		return false, playlist.QuirkReloadsInit // ffmpeg
+	}
+	return false, playlist.QuirkKeepsTimeline // GStreamer
 }

@@ -133,7 +133,7 @@ func parseTarget(target string) (r request, err error) {
 	}
 	if r.isCDN {
 		r.ticket = session
-		return r, r.parseCDNResource(path, query)
+		return r, r.parseCDNResource(path)
 	}
 	r.ticket, session, _ = strings.Cut(session, ".")
 	r.holders, session, _ = strings.Cut(session, ".")
@@ -162,9 +162,9 @@ func (r *request) parseSessionResource(path, query string) error {
 	return r.parseMedia(directory, name)
 }
 
-// parseCDNResource accepts one spelling of each resource, so that a cache holds one copy. Only steering
-// manifests may have a query, which players must add.
-func (r *request) parseCDNResource(path, query string) error {
+// parseCDNResource accepts one path for each resource, so that a cache holds one copy. The query is ignored: players add
+// one, and a CDN may forward it although it is not in the cache key.
+func (r *request) parseCDNResource(path string) error {
 	if digits, isSteering := strings.CutPrefix(path, "steering-"); isSteering {
 		r.kind = resourceSteering
 		r.cohort, _ = strconv.Atoi(strings.TrimSuffix(digits, ".json"))
@@ -172,9 +172,6 @@ func (r *request) parseCDNResource(path, query string) error {
 			return fmt.Errorf("steering manifest is %.40q, expected a cohort from 0 to %d", path, returnedCohort)
 		}
 		return nil
-	}
-	if query != "" {
-		return fmt.Errorf("query is %.40q, expected none: it would bypass the CDN's cache", query)
 	}
 	if nonce, isChallenge := strings.CutPrefix(path, challengePrefix); isChallenge {
 		r.kind, r.nonce = resourceChallenge, nonce
