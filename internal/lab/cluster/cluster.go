@@ -77,7 +77,7 @@ type Cluster struct {
 	Mux *http.ServeMux
 	// Secret is derived from the keys, and so is the same on every host.
 	Secret string
-	// Site is the link of topology.site_mbps. It is nil without that key, and on a host outside the site.
+	// Site is the link of topology.site_mbps. It is nil without that key or paths, and on a host outside the site.
 	Site network.Site
 	// BeforeCloudStart, if set before Start, sees each cloud relay before its process starts.
 	BeforeCloudStart func(*Node) error
@@ -168,7 +168,7 @@ func (c *Cluster) startService() error {
 }
 
 func (c *Cluster) addSite() (err error) {
-	if c.Scenario.Topology.SiteMbps > 0 && c.Layout.Nodes[0].HostIndex == c.HostIndex {
+	if c.Scenario.HasSiteLink() && c.Layout.Nodes[0].HostIndex == c.HostIndex {
 		c.Site, err = c.Network.AttachSite(NewSiteSpec(c.Scenario).GetRates())
 	}
 	return err

@@ -81,6 +81,7 @@ func (sim *simulation) scheduleBroadcast(planned *demand.Broadcaster, start time
 		}
 		b := &broadcaster{encoder: encoder, planned: planned, record: sim.recorder.NewBroadcaster(sim.Now(), int64(planned.ID), planned.Name), parts: make([][]byte, len(s.Renditions))}
 		sim.initializeClient(&b.client, scenario.TierBroadcaster, int64(planned.ID), planned.Region)
+		b.applyPath(planned.PathClass)
 		b.applyEffects()
 		request := wire.IngestRequest{Stream: planned.Name, Token: sim.keys.publishToken, Broadcast: segment.Broadcast{Format: segment.FormatSynthetic}}
 		request.Ladder.AcceptLower = planned.AcceptLower
@@ -115,7 +116,8 @@ func (b *broadcaster) getByteRate() (rate int) {
 }
 
 func (b *broadcaster) applyEffects() {
-	b.host.Egress.Rate = b.effects.getThrottleFactor(scenario.DirectionBoth) * b.sim.scenario.Broadcasters.UplinkXBitrate * float64(b.getByteRate())
+	factor := b.effects.getThrottleFactor(scenario.DirectionBoth)
+	b.host.Egress.Rate = b.limitRate(factor * b.sim.scenario.Broadcasters.UplinkXBitrate * float64(b.getByteRate()))
 }
 
 func (b *broadcaster) captureChunk() {

@@ -1,6 +1,7 @@
 package deterministic
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -26,11 +27,31 @@ type client struct {
 	process *model.Process
 	timer   *model.Timer
 	effects faultEffects
+	// pathRate is that of the client's path class, in bytes per second; 0 is unlimited.
+	pathRate float64
 }
 
 func (sim *simulation) initializeClient(c *client, tier scenario.Tier, id int64, regionIndex int) {
 	c.sim, c.id, c.party = sim, id, party{tier: tier, clientID: id, region: sim.scenario.Topology.Edges.PerRegion[regionIndex].Name}
 	c.host = sim.newHost(&c.party, sim.options.Conditions.MaxClientDelay, sim.options.Conditions.ClientLossRate)
+}
+
+// applyPath puts the client behind the path class of its tier with the given index.
+func (c *client) applyPath(classIndex int) {
+	class := c.sim.scenario.GetPathClass(c.tier, classIndex)
+	minDelay, jitter := class.GetOneWayDelays()
+	c.host.Delay += minDelay
+	c.host.Jitter += jitter
+	c.host.PacketLossRate = class.LossPercent / 100
+	if c.pathRate = c.sim.convertMbps(class.Mbps); c.pathRate > 0 {
+		c.host.Ingress.Rate, c.host.Egress.Rate = c.pathRate, c.pathRate
+		c.host.Ingress.QueueLimit = scenario.PathQueueTime
+	}
+}
+
+// limitRate returns the lower of rate and the path's, where 0 is unlimited.
+func (c *client) limitRate(rate float64) float64 {
+	return min(cmp.Or(rate, c.pathRate), cmp.Or(c.pathRate, rate))
 }
 
 func (c *client) trace(format string, arguments ...any) {

@@ -65,7 +65,7 @@ type network struct {
 // startNetwork creates the shared links, unless the run has none.
 func (sim *simulation) startNetwork() {
 	n, loads := &sim.network, sim.options.Conditions.Loads
-	if sim.scenario.Topology.SiteMbps == 0 && loads == (SharedLoads{}) {
+	if !sim.scenario.HasSiteLink() && loads == (SharedLoads{}) {
 		return
 	}
 	addLink := func(name string, loadShare float64) *sharedLink {
@@ -77,6 +77,11 @@ func (sim *simulation) startNetwork() {
 	n.siteEgress.nominalRate = sim.convertMbps(sim.scenario.Topology.SiteMbps)
 	n.siteEgress.applyEffects()
 	n.siteIngress = addLink("site-ingress", loads.SiteIngress)
+	if paths := sim.scenario.Paths; paths != nil {
+		for _, link := range []*sharedLink{n.siteEgress, n.siteIngress} {
+			link.Delay, link.PacketLossRate = paths.Site.GetOneWayDelay(), paths.Site.LossPercent/100
+		}
+	}
 	n.egressPath = model.Path{n.siteEgress.SharedLink}
 	n.ingressPath = model.Path{n.siteIngress.SharedLink}
 	n.sitePaths, n.cloudPaths = map[string]model.Path{}, map[string]model.Path{}
@@ -165,7 +170,7 @@ func (sim *simulation) measureSharedLinks() {
 
 // countSiteBytes returns the numerator of site_bits_ratio. A second at either end of the window counts in proportion.
 func (sim *simulation) countSiteBytes() int64 {
-	window, _ := sim.scenario.GetSiteWindow()
+	window, _ := sim.scenario.GetSiteWindow() // empty if there is none
 	byteCount := 0.0
 	for second, load := range sim.statistics.SiteLoads {
 		overlapS := min(window.ToS, float64(second+1)) - max(window.FromS, float64(second))

@@ -8,7 +8,6 @@ import (
 	"github.com/vokalo-live/vokalo/internal/lab/scenario"
 	"github.com/vokalo-live/vokalo/internal/lab/scenario/demand"
 	"github.com/vokalo-live/vokalo/internal/lab/useragent"
-	"github.com/vokalo-live/vokalo/internal/lab/verify"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -59,6 +58,7 @@ func (sim *simulation) scheduleViewer(index int) {
 		v := &viewer{planned: planned, index: len(sim.viewers)}
 		sim.initializeClient(&v.client, scenario.TierViewer, planned.ID, int(planned.Region))
 		v.host.ReceiveBufferSize = receiveBufferSegments * sim.scenario.GetSegmentBytes(len(sim.scenario.Renditions)-1)
+		v.applyPath(int(planned.PathClass))
 		v.applyEffects()
 		sim.viewers = append(sim.viewers, v)
 		v.startSession()
@@ -73,7 +73,8 @@ func (v *viewer) applyEffects() {
 	if linkXBitrate == 0 && factor < 1 {
 		linkXBitrate = nominalLinkXBitrate
 	}
-	v.host.Ingress.Rate = factor * linkXBitrate * float64(v.sim.scenario.GetSegmentBytes(int(v.planned.Rendition)))
+	mediaRate := float64(v.sim.scenario.GetSegmentBytes(int(v.planned.Rendition)))
+	v.host.Ingress.Rate = v.limitRate(factor * linkXBitrate * mediaRate)
 }
 
 func (v *viewer) startSession() {
@@ -94,10 +95,8 @@ func (v *viewer) startSession() {
 	}
 	stream := sim.demand.Broadcasters[session.Channel].Name
 	v.session, v.wasRefused, v.isQueued, v.process = session, false, false, v.host.Start()
-	v.Viewer = recording.Viewer{Environment: sim, Scenario: s, StreamHash: topology.HashString(stream), Record: sim.recorder.NewViewer(now, verify.ViewerInfo{
-		ID: session.ID, Stream: stream, AcceptLower: session.AcceptLower, Player: session.Player,
-		Region: int(session.Region), Rendition: int(session.Rendition), Class: int(session.Class),
-	})}
+	v.Viewer = recording.Viewer{Environment: sim, Scenario: s, StreamHash: topology.HashString(stream)}
+	v.Record = sim.recorder.NewViewer(now, recording.DescribeSession(sim.demand, session))
 	config := playback.Config{Entries: sim.listEntries(session.Entries), Seed: sim.Random.Uint64(), Request: wire.WatchRequest{
 		Stream: stream, Rendition: s.Renditions[session.Rendition].Name,
 		AcceptLower: session.AcceptLower, Pinned: s.Viewers.PinToEntry, Parts: session.Player == scenario.PlayerParts,

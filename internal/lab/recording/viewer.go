@@ -8,6 +8,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/clientcore/playback"
 	"github.com/vokalo-live/vokalo/internal/lab/scenario"
+	"github.com/vokalo-live/vokalo/internal/lab/scenario/demand"
 	"github.com/vokalo-live/vokalo/internal/lab/synthetic"
 	"github.com/vokalo-live/vokalo/internal/lab/verify"
 	"github.com/vokalo-live/vokalo/internal/segment"
@@ -40,6 +41,16 @@ type Viewer struct {
 	key              synthetic.Key
 	capturedAt       time.Time
 	isPayloadCorrect bool
+}
+
+// DescribeSession returns what the judge knows of a session that plan has resolved.
+func DescribeSession(plan *demand.Plan, session demand.Viewer) verify.ViewerInfo {
+	broadcaster := &plan.Broadcasters[session.Channel]
+	return verify.ViewerInfo{
+		ID: session.ID, Stream: broadcaster.Name, AcceptLower: session.AcceptLower, Player: session.Player,
+		Region: int(session.Region), Rendition: int(session.Rendition), Class: int(session.Class),
+		PathClass: int(session.PathClass), BroadcasterPathClass: broadcaster.PathClass,
+	}
 }
 
 // OnAccept implements playback.Observer.

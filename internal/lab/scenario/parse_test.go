@@ -81,6 +81,7 @@ func TestRepetitionsHaveAnOffsetForEachTarget(t *testing.T) {
 
 func TestErrorsNameFileKeyAndCause(t *testing.T) {
 	const kill = "faults: [{at_s: 1, action: kill, target: "
+	const class = "paths: {viewers: [{name: a, share: 1, "
 	const pause = "faults: [{at_s: 1, action: pause, target: {tier: edge}, for_s: 2, "
 	for suffix, expected := range map[string]string{
 		"viewers: {accept_lower: 1}":             "line 9: viewers.accept_lower: unknown key",
@@ -108,6 +109,16 @@ func TestErrorsNameFileKeyAndCause(t *testing.T) {
 		"expect: {reach: [{from_s: 0, to_s: 1, channel: other}]}":                     `"other" is not a named channel`,
 		"expect: {goodput: [{from_s: 0, to_s: 1, channel: star}]}":                    "channel: applies only to reach",
 		"viewers: {players: {hls_low_latency: 1}}":                                    "needs topology.tls.http2",
+
+		"paths: {site: {jitter_ms: 1}}":             "paths.site.jitter_ms: unknown key",
+		"paths: {site: {rtt_ms: -1}}":               "paths.site.rtt_ms: -1 is outside",
+		"paths: {viewers: [{name: a, share: 0.5}]}": "paths.viewers: shares add up to 0.5",
+		"paths: {broadcasters: [{share: 1}]}":       "paths.broadcasters[0].name: required key",
+		class + "loss_percent: 101}]}":              "paths.viewers[0].loss_percent: 101 is outside",
+		class + "jitter_ms: 5}]}":                   "paths.viewers[0].jitter_ms: 5 is above rtt_ms (0)",
+		class + "mbps: -2}]}":                       "paths.viewers[0].mbps: -2 is outside",
+		class + "max_missed_share: 2}]}":            "paths.viewers[0].max_missed_share: 2 is outside",
+		class + "}, {name: a, share: 0}]}":          `paths.viewers[1].name: "a" is used twice`,
 
 		"expect: {site_bits_ratio_max: 1}":                      "expect.site_bits_ratio_max: needs topology.site_mbps",
 		kill + "{tier: central, hall: a}}]":                     "target.hall: needs topology.halls",
@@ -140,6 +151,7 @@ func TestCurveEvaluateAndIntegrate(t *testing.T) {
 func FuzzParse(f *testing.F) {
 	f.Add(minimalFile)
 	f.Add("a: &a [*a]")
+	f.Add(minimalFile + "paths: {site: {rtt_ms: 40}, viewers: [{name: a, share: 1, rtt_ms: 9, jitter_ms: 2, mbps: 2}]}")
 	f.Fuzz(func(t *testing.T, text string) {
 		scenario, err := Parse("fuzz.yaml", []byte(text))
 		if err != nil {

@@ -18,6 +18,7 @@ type Scenario struct {
 	DurationS    float64      `yaml:"duration_s" required:"true"`
 	ByteDivisor  float64      `yaml:"byte_divisor" default:"1"`
 	Renditions   []Rendition  `yaml:"renditions" required:"true"`
+	Paths        *Paths       `yaml:"paths,omitempty"`
 	Topology     Topology     `yaml:"topology" required:"true"`
 	Broadcasters Broadcasters `yaml:"broadcasters" required:"true"`
 	Channels     []Channel    `yaml:"channels,omitempty"`

@@ -81,6 +81,7 @@ func (s *Scenario) Validate() error {
 	v.checkRange("duration_s", s.DurationS, 1, MaxDurationS)
 	v.checkRange("byte_divisor", s.ByteDivisor, 0.01, 1e6)
 	v.checkRenditions()
+	v.checkPaths()
 	v.checkTopology()
 	v.checkBroadcasters()
 	v.checkChannels()

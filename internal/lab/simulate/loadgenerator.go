@@ -67,6 +67,12 @@ func separatesClientTiers(fault scenario.Fault) bool {
 // listClientEndpoints returns the sources of all hosts' clients. On several hosts,
 // viewers and broadcasters have the same ones.
 func (g *loadGenerator) listClientEndpoints(c *cluster.Cluster) clientEndpoints {
+	if c.Scenario.Paths != nil {
+		return clientEndpoints{
+			scenario.TierViewer:      {network.GetClientEndpoint(network.ClientViewer)},
+			scenario.TierBroadcaster: {network.GetClientEndpoint(network.ClientBroadcaster)},
+		}
+	}
 	endpoints := clientEndpoints{}
 	for _, host := range c.Layout.Hosts {
 		viewers := network.Endpoint{Address: host.Address, FirstPort: network.FirstSharedClientPort, LastPort: math.MaxUint16}

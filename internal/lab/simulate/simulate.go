@@ -79,6 +79,8 @@ type run struct {
 	exchange *exchange
 	monitor  *monitor
 	clock    runClock
+	// delayLine is nil without paths.
+	delayLine *network.DelayLine
 
 	// mutex guards record while the load runs.
 	mutex  sync.Mutex
@@ -91,6 +93,10 @@ func Run(ctx context.Context, options Options) (err error) {
 	r := &run{Options: options, progress: &progressWriter{output: options.Progress}}
 	r.logger = r.progress.newLogger()
 	r.record.HostIndex = r.HostIndex
+	if err := r.checkPathSupport(); err != nil {
+		return err
+	}
+	defer r.stopDelayLine()
 	if r.BatchInterval > 0 {
 		batcher, err := startBatching(r.Options)
 		if err != nil {
@@ -121,6 +127,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	}
 	r.exchange.finishWithPeers(ctx)
 	r.cluster.StopNodes()
+	r.stopDelayLine()
 	for _, crash := range r.cluster.ListCrashes() {
 		r.addError(crash)
 	}
@@ -146,6 +153,9 @@ func (r *run) createCluster() error {
 		links, err = network.NewShared(r.Hosts[r.HostIndex].Address)
 	default:
 		links, err = network.NewPrivate()
+	}
+	if err == nil {
+		err = r.startDelayLine(links)
 	}
 	if err != nil {
 		return err

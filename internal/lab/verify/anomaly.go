@@ -58,6 +58,9 @@ type anomaly struct {
 	Holes                []hole
 	Falls                []fall
 	Count                int64
+	Paths                pathPair
+	// excusedWindows is set by tally.excuseStalls.
+	excusedWindows []interval
 }
 
 // saveAnomaly keeps the finished viewer's detail if it may have missed a segment,
@@ -78,7 +81,7 @@ func (v *Viewer) saveAnomaly(departure time.Duration) {
 		return
 	}
 	entry := &anomaly{History: v.history, Admission: admission, Departure: departure, Holes: v.holes, Count: 1}
-	entry.Falls = v.rendition.falls
+	entry.Falls, entry.Paths = v.rendition.falls, v.paths
 	key := v.makeAnomalyKey(entry, owed)
 	if existing := v.shard.anomalies[key]; existing != nil {
 		existing.Count++
@@ -93,10 +96,10 @@ func (v *Viewer) saveAnomaly(departure time.Duration) {
 // hasCertainMiss reports whether the viewer has a missed_segment violation whatever
 // the other records say: a hole below an on-time segment, and no fault to excuse it.
 func (v *Viewer) hasCertainMiss(owed interval) bool {
-	if len(v.rendition.falls) > 0 {
+	s := v.shard.recorder.scenario
+	if len(v.rendition.falls) > 0 || hasClassAllowance(s, v.paths) || v.shard.recorder.IsOnSeveralHosts {
 		return false
 	}
-	s := v.shard.recorder.scenario
 	for index, fault := range s.Faults {
 		if fault.GetMaxMissed(v.history.Player) > 0 || fault.MayShed || s.ResolveTarget(index).Tier == scenario.TierBroadcaster {
 			return false
@@ -134,6 +137,7 @@ func (v *Viewer) getCaptureTime(sequence uint64) time.Duration {
 // one entry instead of millions.
 func (v *Viewer) makeAnomalyKey(entry *anomaly, owed interval) string {
 	key := fmt.Appendf(nil, "%q %d %v %v %v", entry.History.Name.Stream, entry.History.Player, entry.Holes, entry.History.Drops, entry.History.Faults)
+	key = fmt.Appendf(key, " %v", entry.Paths)
 	if len(entry.Holes) > 0 {
 		// Admission matters only for a leading hole, and departure only for a hole
 		// that is not followed by an on-time segment that was already due.
@@ -191,6 +195,7 @@ func (v *Viewer) countWithoutAllowance(owed interval) {
 	}
 	departure := owed.To + DeliveryDeadline
 	if missedCount > 0 {
+		v.shard.tally.addClassCounts(v.paths, classCounts{Missed: missedCount})
 		v.shard.tally.Findings.addViolation(MissedSegment, missedCount, cmp.Or(v.firstMissDue, departure), func() Example {
 			return v.history.newExample("missed %d segments before its departure at %s, from %s on (%s); %s",
 				missedCount, formatTime(departure), formatSequence(v.holes[0].Range.First), v.holes[0].Cause, reason)

@@ -8,6 +8,8 @@ type broadcasterRecord struct {
 	// Span runs from the first attempt to the departure.
 	Span       interval
 	Broadcasts []*broadcast
+	// excusedWindows is set by tally.excuseStalls.
+	excusedWindows []interval
 }
 
 // broadcast is one epoch of a stream as its broadcaster saw it.
@@ -161,7 +163,8 @@ func (b *Broadcaster) Finish(now time.Duration) {
 	b.isFinished = true
 	delete(b.shard.unfinished, b)
 	b.detach(min(now, b.shard.recorder.duration), false)
-	b.shard.tally.Broadcasters = append(b.shard.tally.Broadcasters, &broadcasterRecord{b.history, interval{b.arrival, now}, b.broadcasts})
+	record := &broadcasterRecord{History: b.history, Span: interval{b.arrival, now}, Broadcasts: b.broadcasts}
+	b.shard.tally.Broadcasters = append(b.shard.tally.Broadcasters, record)
 }
 
 func (b *Broadcaster) findBroadcast(epoch uint32) *broadcast {

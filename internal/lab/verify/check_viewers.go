@@ -13,11 +13,13 @@ type miss struct {
 	sequence   uint64
 	capturedAt time.Duration
 	cause      missCause
+	source     *broadcasterRecord
 }
 
 // checkViewers counts forced_downgrade, session_dropped and missed_segment for the saved viewers.
 func (r *run) checkViewers(details *Details) {
 	lowering := r.listLoweringFaults()
+	var uncovered []viewerMisses
 	for _, viewer := range r.clients.Anomalies {
 		r.checkFalls(viewer, lowering, details)
 		contacts := r.listContacts(&viewer.History)
@@ -31,23 +33,40 @@ func (r *run) checkViewers(details *Details) {
 			if isShed {
 				details.AllowedSheds += viewer.Count
 			} else if entry.Cause != dropEnded || r.isLive(viewer.History.Name.Stream, entry.Span.From) {
-				r.addDrop(&viewer.History, entry, viewer.Count)
+				r.checkViewerDrop(viewer, entry, details)
 				continue
 			}
 			excused = append(excused, interval{entry.Span.From - DeliveryDeadline, entry.Span.To - SegmentDuration})
 		}
-		misses := r.listMisses(viewer, excused)
+		misses := r.removeExcusedMisses(viewer, r.listMisses(viewer, excused), details)
+		r.clients.addClassCounts(viewer.Paths, classCounts{Missed: int64(len(misses)) * viewer.Count})
 		excess := applyAllowances(misses, contacts, viewer.History.Player)
 		details.AllowedMisses += int64(len(misses)-len(excess)) * viewer.Count
-		if len(excess) == 0 {
-			continue
+		if count := len(excess); count > 0 {
+			uncovered = append(uncovered, viewerMisses{viewer, excess[0], excess[count-1], count, len(misses) - count})
 		}
-		first, last := excess[0], excess[len(excess)-1]
-		r.clients.Findings.addViolation(MissedSegment, int64(len(excess))*viewer.Count, first.capturedAt+DeliveryDeadline, func() Example {
-			return viewer.History.newExample("missed %d segments (and %d allowed) from %s (captured at %s, %s) to %s (captured at %s); departed at %s; %d viewers alike",
-				len(excess), len(misses)-len(excess), formatSequence(first.sequence), formatTime(first.capturedAt), first.cause,
-				formatSequence(last.sequence), formatTime(last.capturedAt), formatTime(viewer.Departure), viewer.Count)
-		})
+	}
+	r.countMissedSegments(uncovered, details)
+}
+
+// addMisses counts violationCount of the entry's misses as missed_segment.
+func (r *run) addMisses(entry viewerMisses, violationCount int64) {
+	viewer, first, last := entry.viewer, entry.first, entry.last
+	r.clients.Findings.addViolation(MissedSegment, violationCount, first.capturedAt+DeliveryDeadline, func() Example {
+		return viewer.History.newExample("missed %d segments (and %d allowed) from %s (captured at %s, %s) "+
+			"to %s (captured at %s); departed at %s; %d viewers alike%s",
+			entry.count, entry.faultAllowedCount, formatSequence(first.sequence), formatTime(first.capturedAt),
+			first.cause, formatSequence(last.sequence), formatTime(last.capturedAt), formatTime(viewer.Departure),
+			viewer.Count, r.describePaths(viewer.Paths))
+	})
+}
+
+// checkViewerDrop counts a drop as session_dropped, unless a stall of the viewer's own worker excuses it.
+func (r *run) checkViewerDrop(viewer *anomaly, entry drop, details *Details) {
+	if containsInstant(viewer.excusedWindows, entry.Span.From) {
+		details.ExcusedDrops += viewer.Count
+	} else {
+		r.addDrop(&viewer.History, entry, viewer.Count)
 	}
 }
 
@@ -69,14 +88,19 @@ func (r *run) isLive(stream string, instant time.Duration) bool {
 	return false
 }
 
+// getOwedFrom returns the capture time after which a viewer that was admitted at admission is owed segments.
+func getOwedFrom(admission time.Duration, player scenario.Player) time.Duration {
+	if player == scenario.PlayerParts {
+		return admission // it starts at the latest keyframe as of when the stream reaches its relay
+	}
+	return admission - SegmentDuration
+}
+
 // listMisses returns, by capture time, the offered segments in the viewer's holes
 // whose capture ended after its admission, or for a part player began after it, and that were due by its departure.
 func (r *run) listMisses(viewer *anomaly, excused []interval) []miss {
 	var misses []miss
-	owedFrom := viewer.Admission - SegmentDuration
-	if viewer.History.Player == scenario.PlayerParts {
-		owedFrom = viewer.Admission // it starts at the latest keyframe as of when the stream reaches its relay
-	}
+	owedFrom := getOwedFrom(viewer.Admission, viewer.History.Player)
 	for _, record := range r.broadcasters[viewer.History.Name.Stream] {
 		for _, b := range record.Broadcasts {
 			firstSequence, lastSequence := b.getSequence(0), b.getSequence(len(b.AckDelays)-1)
@@ -85,7 +109,7 @@ func (r *run) listMisses(viewer *anomaly, excused []interval) []miss {
 					capturedAt := b.getCaptureTime(int(sequence - firstSequence))
 					if capturedAt > owedFrom && capturedAt+DeliveryDeadline <= viewer.Departure &&
 						r.isOffered(record, b, capturedAt) && !containsInstant(excused, capturedAt) {
-						misses = append(misses, miss{sequence, capturedAt, entry.Cause})
+						misses = append(misses, miss{sequence, capturedAt, entry.Cause, record})
 					}
 				}
 			}

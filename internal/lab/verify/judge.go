@@ -49,12 +49,19 @@ type LimitResult struct {
 type Details struct {
 	Counters
 	// AllowedMisses, AllowedSheds and AllowedFalls were permitted by max_missed, may_shed and may_lower.
-	AllowedMisses       int64 `json:"allowed_misses"`
-	AllowedSheds        int64 `json:"allowed_sheds"`
-	AllowedFalls        int64 `json:"allowed_falls"`
-	BroadcasterSessions int   `json:"broadcaster_sessions"`
-	SegmentsCaptured    int64 `json:"segments_captured"`
-	SegmentsAcked       int64 `json:"segments_acked"`
+	AllowedMisses int64 `json:"allowed_misses"`
+	AllowedSheds  int64 `json:"allowed_sheds"`
+	AllowedFalls  int64 `json:"allowed_falls"`
+	// AllowedClassMisses were permitted by max_missed_share.
+	AllowedClassMisses int64 `json:"allowed_class_misses"`
+	// ExcusedMisses and ExcusedDrops followed a stall of the load generator on several hosts.
+	ExcusedMisses int64 `json:"excused_misses"`
+	ExcusedDrops  int64 `json:"excused_drops"`
+	// LatePacketShare is that of the delay line of the scenario's paths.
+	LatePacketShare     float64 `json:"late_packet_share"`
+	BroadcasterSessions int     `json:"broadcaster_sessions"`
+	SegmentsCaptured    int64   `json:"segments_captured"`
+	SegmentsAcked       int64   `json:"segments_acked"`
 	// SegmentsReadBack is the number of acked segments requested from each hall.
 	SegmentsReadBack int64 `json:"segments_read_back"`
 	// ViewerSecondsByTier is the time that viewers were attached to each relay tier.
@@ -86,7 +93,7 @@ func Judge(directories ...string) (*Report, error) {
 	report.Interruptions, report.Context = r.listInterruptions(), r.describeContext()
 	report.Limits = checkLimits(r.scenario.Expect, report.Metrics)
 	r.checkCompleteness(report.Timeline)
-	report.Void = r.checkMeasurement()
+	report.Void = r.checkMeasurement(report)
 
 	report.Problems = append([]string{}, r.problems...)
 	report.Passed = len(report.Problems) == 0 && !slices.ContainsFunc(report.Limits, func(limit LimitResult) bool { return !limit.Passed })
@@ -137,6 +144,8 @@ func (r *run) describeRun() Details {
 	}
 	for _, host := range r.hosts {
 		details.ClockOffsetsS = append(details.ClockOffsetsS, host.ClockOffset.Seconds())
+		lateShare := float64(host.DelayLine.LatePacketCount) / float64(max(1, host.DelayLine.PacketCount))
+		details.LatePacketShare = max(details.LatePacketShare, lateShare)
 	}
 	for _, relay := range slices.Sorted(maps.Keys(r.clients.Relays)) {
 		if node := r.nodes[relay]; node != nil {
@@ -205,8 +214,18 @@ func (r *run) checkCompleteness(timeline Timeline) {
 }
 
 // checkMeasurement reports whether the run is void, and adds the reason as a problem.
-func (r *run) checkMeasurement() (isVoid bool) {
-	if r.clients.LongestStall > MaxGeneratorStall {
+func (r *run) checkMeasurement(report *Report) (isVoid bool) {
+	if share := report.Metrics.ExcusedShare; share > maxExcusedShare {
+		r.addProblem("void: stalls of the load generator excuse %.4f of the viewer-seconds; the limit is %g",
+			share, maxExcusedShare)
+		isVoid = true
+	}
+	if share := report.Details.LatePacketShare; share > maxLatePacketShare {
+		r.addProblem("void: the delay line was over %v late with %.1f%% of the packets; the limit is %g%%",
+			MaxPathLateness, 100*share, 100*maxLatePacketShare)
+		isVoid = true
+	}
+	if r.manifest.HostCount == 1 && r.clients.LongestStall > MaxGeneratorStall {
 		r.addProblem("void: the load generator stalled for %v at %s s; the limit is %v", r.clients.LongestStall, formatTime(r.clients.LongestStallAt), MaxGeneratorStall)
 		isVoid = true
 	}

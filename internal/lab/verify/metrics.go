@@ -33,6 +33,8 @@ type Metrics struct {
 	PartDelayWorstS       float64   `json:"part_delay_worst_s"`
 	HLSPartDelayP99S      float64   `json:"hls_part_delay_p99_s"`
 	FirstPartP99S         float64   `json:"first_part_p99_s"`
+	FirstPictureP50S      float64   `json:"first_picture_p50_s"`
+	FirstPictureP95S      float64   `json:"first_picture_p95_s"`
 	AckP99S               float64   `json:"ack_p99_s"`
 	AckedShare            float64   `json:"acked_share"`
 	FullLadderShareAtEnd  float64   `json:"full_ladder_share_at_end"`
@@ -44,6 +46,9 @@ type Metrics struct {
 	CloudNodesAtEnd       int       `json:"cloud_nodes_at_end"`
 	PeakViewers           int64     `json:"peak_viewers"`
 	PeakBroadcasters      int64     `json:"peak_broadcasters"`
+	ExcusedShare          float64   `json:"excused_share"`
+
+	MissedShareByClass ClassShares `json:"missed_share_by_class"`
 }
 
 // Scalar is a metric with a single value, under its name in report.json.
@@ -52,7 +57,7 @@ type Scalar struct {
 	Value float64
 }
 
-// ListScalars returns every metric except goodput and reach.
+// ListScalars returns every metric except goodput, reach and missed_share_by_class.
 func (m Metrics) ListScalars() []Scalar {
 	return []Scalar{
 		{"join_answer_p99_s", m.JoinAnswerP99S},
@@ -66,6 +71,8 @@ func (m Metrics) ListScalars() []Scalar {
 		{"part_delay_worst_s", m.PartDelayWorstS},
 		{"hls_part_delay_p99_s", m.HLSPartDelayP99S},
 		{"first_part_p99_s", m.FirstPartP99S},
+		{"first_picture_p50_s", m.FirstPictureP50S},
+		{"first_picture_p95_s", m.FirstPictureP95S},
 		{"ack_p99_s", m.AckP99S},
 		{"acked_share", m.AckedShare},
 		{"full_ladder_share_at_end", m.FullLadderShareAtEnd},
@@ -77,6 +84,7 @@ func (m Metrics) ListScalars() []Scalar {
 		{"cloud_nodes_at_end", float64(m.CloudNodesAtEnd)},
 		{"peak_viewers", float64(m.PeakViewers)},
 		{"peak_broadcasters", float64(m.PeakBroadcasters)},
+		{"excused_share", m.ExcusedShare},
 	}
 }
 
@@ -94,14 +102,21 @@ func (r *run) computeMetrics(details *Details) Metrics {
 		PartDelayWorstS:       float64(r.clients.PartDelay.Max) / 1000,
 		HLSPartDelayP99S:      getP99(&r.clients.HLSPartDelay),
 		FirstPartP99S:         getP99(&r.clients.FirstPart),
+		FirstPictureP50S:      float64(r.clients.FirstPicture.getPercentile(50)) / 1000,
+		FirstPictureP95S:      float64(r.clients.FirstPicture.getPercentile(95)) / 1000,
+		ExcusedShare:          r.computeExcusedShare(),
 		AckP99S:               getP99(r.measureAckDelays(details)),
 		FullLadderShareAtEnd:  r.computeFullLadderShare(),
 		GroupFairness:         r.computeFairness(),
 		OriginReadsPerSegment: r.countOriginReads(),
-		SiteBitsRatio:         r.computeSiteBitsRatio(),
+		SiteBitsRatio:         float64(r.countSiteBytes()) / float64(max(1, r.clients.SitePayloadSize)),
 		PeakBroadcasters:      slices.Max(r.countSendingBroadcasters()),
 	}
 	metrics.Goodput, metrics.Reach = r.computeWindows()
+	metrics.MissedShareByClass = ClassShares{
+		Viewers:      r.computeMissedShares(scenario.TierViewer),
+		Broadcasters: r.computeMissedShares(scenario.TierBroadcaster),
+	}
 	counters := r.clients.Counters
 	metrics.EarlyHandoffShare = float64(counters.EarlyHandoffs) / float64(max(1, counters.NativeViewersAdmitted))
 	metrics.AckedShare = computeRatio(float64(details.SegmentsAcked), r.scenario.Broadcasters.Count.Integrate(0, r.scenario.DurationS))
@@ -167,16 +182,6 @@ func (r *run) countSiteBytes() (byteCount int64) {
 		byteCount += host.SiteBytes
 	}
 	return byteCount
-}
-
-// computeSiteBitsRatio returns 0 for a scenario without the metric's window.
-func (r *run) computeSiteBitsRatio() float64 {
-	s := r.scenario
-	payloadSize := int64(0)
-	for rendition, count := range *growToIndex(&r.clients.Windows, len(s.Expect.Goodput)+len(s.Expect.Reach)) {
-		payloadSize += count * int64(s.GetSegmentBytes(rendition))
-	}
-	return float64(r.countSiteBytes()) / float64(max(1, payloadSize))
 }
 
 // computeFairness compares each group's prompt admissions with those that it would

@@ -46,6 +46,8 @@ func TestMetricsOfAKnownRun(t *testing.T) {
 		JoinAnswerP99S: 0.3, WaitP99S: 5.5, FirstSegmentP99S: 0.7, DeliveryP99S: 0.5, DeliveryWorstS: 0.5,
 		AckP99S: 0.1, AckedShare: 59.0 / 60, FullLadderShareAtEnd: 1, GroupFairness: 1, OriginReadsPerSegment: 5,
 		CloudNodeS: 35, CloudNodesAtEnd: 2, PeakViewers: 2, PeakBroadcasters: 1,
+		FirstPictureP50S: 0.8, FirstPictureP95S: 5.5,
+		MissedShareByClass: ClassShares{Viewers: map[string]float64{}, Broadcasters: map[string]float64{}},
 	}
 	if difference := cmp.Diff(expected, report.Metrics, cmpopts.EquateApprox(0, 1e-9)); difference != "" {
 		t.Error(difference)

@@ -97,6 +97,7 @@ func (v *Viewer) recordPartDelays(now, segmentCapturedAt time.Duration, firstInd
 	}
 	if firstIndex == 0 {
 		v.recordFirstPart(now)
+		v.recordFirstPicture(now)
 	}
 	delays := &v.shard.tally.PartDelay
 	if v.history.Player.IsHLS() {

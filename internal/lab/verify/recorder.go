@@ -16,10 +16,15 @@ const shardCount = 16
 // Recorder, Viewer and Broadcaster are safe for concurrent use and do no I/O,
 // except Save.
 type Recorder struct {
+	// IsOnSeveralHosts keeps the detail that Judge needs to excuse stalls. Set it before the first client.
+	IsOnSeveralHosts bool
+
 	scenario    *scenario.Scenario
 	workerIndex int
 	duration    time.Duration
-	// windows holds the goodput windows, the reach windows, then that of site_bits_ratio.
+	// siteWindow is that of site_bits_ratio, and is empty if the scenario has none.
+	siteWindow interval
+	// windows holds the goodput windows, then the reach windows.
 	windows     []metricWindow
 	hasMayLower bool
 	shards      [shardCount]shard
@@ -34,6 +39,10 @@ type metricWindow struct {
 
 func (w metricWindow) contains(stream string, captureEnd time.Duration) bool {
 	return w.span.contains(captureEnd) && (w.stream == "" || w.stream == stream)
+}
+
+func convertWindow(window scenario.Window) interval {
+	return interval{scenario.Seconds(window.FromS), scenario.Seconds(window.ToS) - 1}
 }
 
 // shard holds the state of the clients that share one lock.
@@ -56,13 +65,10 @@ type finisher interface{ Finish(now time.Duration) }
 // count from 0 over all hosts, up to Manifest.WorkerCount.
 func NewRecorder(s *scenario.Scenario, workerIndex int) *Recorder {
 	recorder := &Recorder{scenario: s, workerIndex: workerIndex, duration: s.Duration(), hasMayLower: hasMayLower(s)}
-	windows := slices.Concat(s.Expect.Goodput, s.Expect.Reach)
-	if window, found := s.GetSiteWindow(); found {
-		windows = append(windows, window)
-	}
-	for _, window := range windows {
-		span := interval{scenario.Seconds(window.FromS), scenario.Seconds(window.ToS) - 1}
-		recorder.windows = append(recorder.windows, metricWindow{span, window.Channel})
+	siteWindow, _ := s.GetSiteWindow()
+	recorder.siteWindow = convertWindow(siteWindow)
+	for _, window := range slices.Concat(s.Expect.Goodput, s.Expect.Reach) {
+		recorder.windows = append(recorder.windows, metricWindow{convertWindow(window), window.Channel})
 	}
 	for index := range recorder.shards {
 		recorder.shards[index] = shard{
@@ -76,7 +82,8 @@ func NewRecorder(s *scenario.Scenario, workerIndex int) *Recorder {
 }
 
 // RecordStall records that the load generator ran late by length, starting at
-// the given instant. A stall above MaxGeneratorStall makes the run void.
+// the given instant. A stall above MaxGeneratorStall makes a run on one host void, and on
+// several hosts excuses this worker's clients.
 func (r *Recorder) RecordStall(at, length time.Duration) {
 	shard := &r.shards[0]
 	shard.mutex.Lock()

@@ -34,6 +34,8 @@ type HostRecord struct {
 	OriginReads []OriginReads `json:"origin_reads"`
 	// SiteBytes is what the link of site_mbps carried in scenario.Scenario.GetSiteWindow, with headers.
 	SiteBytes int64 `json:"site_bytes,omitempty"`
+	// DelayLine is zero unless the host emulated paths.
+	DelayLine DelayLineRecord `json:"delay_line,omitzero"`
 	// StreamShards optionally gives the shard of streams that have no ReadBackResult.
 	// An origin fault's allowance does not apply to a stream whose shard is unknown.
 	StreamShards map[string]int `json:"stream_shards,omitempty"`
@@ -42,6 +44,14 @@ type HostRecord struct {
 	Errors []string `json:"errors"`
 	// ReadBack answers the requests from PlanReadBack. It is saved in its own file.
 	ReadBack []ReadBackResult `json:"-"`
+}
+
+// DelayLineRecord tells how exactly a host emulated the scenario's paths.
+type DelayLineRecord struct {
+	PacketCount uint64 `json:"packets"`
+	// LatePacketCount of them may have been delayed by over MaxPathLateness more than their path, or were dropped
+	// for lack of time.
+	LatePacketCount uint64 `json:"late_packets"`
 }
 
 // Node identifies one process of the cluster.

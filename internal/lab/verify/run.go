@@ -33,6 +33,8 @@ type run struct {
 	faults []nodeFault
 	// maxClockSkew bounds the difference between any two hosts' run times.
 	maxClockSkew time.Duration
+	// excusedViewerS is the numerator of excused_share.
+	excusedViewerS float64
 
 	// problems lists the reasons, other than violations and limits, that the run fails.
 	problems []string
@@ -78,6 +80,9 @@ func loadRun(directories []string) (*run, error) {
 			return nil, err
 		}
 		selectReadBack(r.scenario, r.manifest.WorkerCount, worker.Broadcasters, r.selected)
+		if r.manifest.HostCount > 1 {
+			r.excusedViewerS += worker.excuseStalls(r.scenario.Duration())
+		}
 		r.clients.merge(&worker)
 	}
 	r.clients.compactSightings()

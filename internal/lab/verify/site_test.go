@@ -51,7 +51,7 @@ func TestEarlyHandoffShareCountsNativeHandoffsSoonAfterAnAccept(t *testing.T) {
 }
 
 func TestSiteBitsRatioDividesByAllOnTimePayload(t *testing.T) {
-	const payloadSize = 20 * 200_000
+	const payloadSize = 21 * 200_000 // one segment was captured before its viewer arrived
 	for siteBytes, isPassExpected := range map[int64]bool{0: false, payloadSize / 4: true, payloadSize / 2: false} {
 		f := newFixture(t, "")
 		f.scenario.Topology.SiteMbps, f.host.SiteBytes = 100, siteBytes
@@ -59,6 +59,11 @@ func TestSiteBitsRatioDividesByAllOnTimePayload(t *testing.T) {
 		f.scenario.Expect.Reach = []scenario.Window{{FromS: 20, ToS: 40, Channel: "other"}}
 		f.scenario.Expect.Limits = map[string]float64{"site_bits_ratio_max": 0.3}
 		f.recorder = NewRecorder(f.scenario, 0)
+		f.watchWithEdit(ViewerInfo{}, 0, func(*Viewer) {})
+		newcomer := f.newViewer(30.1, ViewerInfo{})
+		newcomer.RecordAccept(toDuration(30.1), "edge-1", 1)
+		deliverSegments(newcomer, 29, 29)
+		newcomer.Finish(toDuration(31))
 		report := f.judgeRun()
 		if ratio := report.Metrics.SiteBitsRatio; ratio != float64(siteBytes)/payloadSize || report.Passed != isPassExpected {
 			t.Errorf("%d bytes gave a ratio of %g, passed %v and %q", siteBytes, ratio, report.Passed, report.Problems)

@@ -17,10 +17,12 @@ type tally struct {
 	Counters Counters
 
 	// Latencies of viewers that are not exempt, in milliseconds.
-	JoinAnswer, Wait, FirstSegment, Delivery, PartDelay, HLSPartDelay, FirstPart histogram
+	JoinAnswer, Wait, FirstSegment, Delivery, PartDelay, HLSPartDelay, FirstPart, FirstPicture histogram
 	// Windows counts on-time segments by rendition, for each of Recorder.windows.
 	Windows [][]int64
 	Seconds []secondTally
+	// SitePayloadSize is the size of the on-time segments that arrived in Recorder.siteWindow.
+	SitePayloadSize int64
 
 	Relays        map[string]*relayUsage
 	Sightings     []sighting
@@ -31,7 +33,12 @@ type tally struct {
 	// ClientFaults maps a fault's index to the first time that it hit a client.
 	ClientFaults map[int]time.Duration
 
+	// Classes counts the due segments of viewers that are not exempt. Judge adds the misses of Anomalies.
+	Classes map[pathPair]classCounts
+
 	LongestStall, LongestStallAt time.Duration
+	// Stalls lists those above MaxGeneratorStall.
+	Stalls []interval
 }
 
 // Counters are totals over all clients. They explain a run but decide nothing.
@@ -140,12 +147,6 @@ func (t *tally) markClientFault(faultIndex int, now time.Duration) {
 	}
 }
 
-func (t *tally) addStall(at, length time.Duration) {
-	if length > t.LongestStall {
-		t.LongestStall, t.LongestStallAt = length, at
-	}
-}
-
 func (t *tally) merge(other *tally) {
 	t.Findings.merge(other.Findings)
 	t.Counters.merge(other.Counters)
@@ -156,6 +157,8 @@ func (t *tally) merge(other *tally) {
 	t.PartDelay.merge(other.PartDelay)
 	t.HLSPartDelay.merge(other.HLSPartDelay)
 	t.FirstPart.merge(other.FirstPart)
+	t.FirstPicture.merge(other.FirstPicture)
+	t.SitePayloadSize += other.SitePayloadSize
 	for index, counts := range other.Windows {
 		addCounts(growToIndex(&t.Windows, index), counts)
 	}
@@ -188,7 +191,11 @@ func (t *tally) merge(other *tally) {
 	for faultIndex, start := range other.ClientFaults {
 		t.markClientFault(faultIndex, start)
 	}
-	t.addStall(other.LongestStallAt, other.LongestStall)
+	for pair, counts := range other.Classes {
+		t.addClassCounts(pair, counts)
+	}
+	t.updateLongestStall(other.LongestStallAt, other.LongestStall)
+	t.Stalls = append(t.Stalls, other.Stalls...)
 }
 
 // compactSightings sorts the sightings and keeps one for each broadcast and anchor.

@@ -23,8 +23,11 @@ const (
 	SegmentDuration = time.Second
 	// DeliveryDeadline runs from the capture of a segment's first frame.
 	DeliveryDeadline = 4 * time.Second
-	// MaxGeneratorStall is the longest load generator stall in a valid run.
+	// MaxGeneratorStall is the longest load generator stall that has no effect on the verdict.
 	MaxGeneratorStall = 250 * time.Millisecond
+	// MaxPathLateness may be exceeded by maxLatePacketShare of a delay line's packets in a valid run.
+	MaxPathLateness    = 10 * time.Millisecond
+	maxLatePacketShare = 0.02
 
 	// A fault's allowance covers segments captured from allowanceBefore its start
 	// until allowanceAfter its end.

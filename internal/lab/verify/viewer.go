@@ -17,6 +17,8 @@ type ViewerInfo struct {
 	Region, Rendition, Class int
 	AcceptLower              bool
 	Player                   scenario.Player
+	// PathClass and BroadcasterPathClass index the scenario's paths, and are 0 without any.
+	PathClass, BroadcasterPathClass int
 }
 
 // Segment is a segment record whose last byte a viewer has read.
@@ -59,6 +61,10 @@ type Viewer struct {
 	// nextReceivingSecond is the first second not yet counted in secondTally.Receiving.
 	nextReceivingSecond int
 	parts               partState
+	paths               pathPair
+	due                 dueCounter
+	// hasPicture is true once first_picture_p50_s has the viewer's sample.
+	hasPicture bool
 }
 
 // NewViewer starts a session whose first attempt is now. Call Finish when it leaves.
@@ -75,6 +81,7 @@ func (r *Recorder) NewViewer(now time.Duration, info ViewerInfo) *Viewer {
 		isExempt:           r.scenario.Viewers.Classes[info.Class].Exempt,
 		acceptsLower:       info.AcceptLower,
 		requestedRendition: info.Rendition,
+		paths:              pathPair{info.PathClass, info.BroadcasterPathClass},
 	}
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
@@ -214,6 +221,9 @@ func (v *Viewer) RecordSegment(now time.Duration, segment Segment) {
 		v.pendingCause |= causeLate
 		return
 	}
+	if recorder := v.shard.recorder; recorder.siteWindow.contains(now) {
+		v.shard.tally.SitePayloadSize += int64(recorder.scenario.GetSegmentBytes(segment.Rendition))
+	}
 	v.recordOnTime(segment)
 }
 
@@ -238,6 +248,7 @@ func (v *Viewer) Finish(departure time.Duration) {
 		return
 	}
 	v.shard.getSecond(departure).AdmittedChange--
+	v.shard.tally.addClassCounts(v.paths, classCounts{OnTime: v.due.countDue(departure)})
 	v.saveAnomaly(departure)
 }
 
@@ -262,6 +273,7 @@ func (v *Viewer) recordAnswer(now time.Duration) {
 
 // recordService ends the wait for the first segment, at its arrival or at departure.
 func (v *Viewer) recordService(now time.Duration) {
+	v.recordFirstPicture(now)
 	if !v.isServed && !v.isExempt {
 		v.shard.tally.Wait.addMilliseconds(now - v.arrival)
 		if v.history.isAdmitted() {
@@ -269,6 +281,14 @@ func (v *Viewer) recordService(now time.Duration) {
 		}
 	}
 	v.isServed = true
+}
+
+// recordFirstPicture ends the wait for a keyframe, which starts every synthetic segment.
+func (v *Viewer) recordFirstPicture(now time.Duration) {
+	if !v.hasPicture && !v.isExempt {
+		v.shard.tally.FirstPicture.addMilliseconds(now - v.arrival)
+	}
+	v.hasPicture = true
 }
 
 func (v *Viewer) recordDelivery(now, captureEnd time.Duration) {
@@ -293,6 +313,10 @@ func (v *Viewer) recordOnTime(segment Segment) {
 				*growToIndex(growToIndex(&tally.Windows, index), segment.Rendition)++
 			}
 		}
+	}
+	canMiss := v.history.isAdmitted() && !v.isExempt
+	if canMiss && segment.CapturedAt > getOwedFrom(v.history.Attachments[0].Span.From, v.history.Player) {
+		v.due.addSegment(segment.CapturedAt)
 	}
 	// The predecessor's capture ended at segment.CapturedAt, so nothing that
 	// precedes the first on-time segment is owed if that is before the admission.

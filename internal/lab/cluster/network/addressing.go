@@ -39,9 +39,8 @@ func getPrivateEndpoint(index int) (Endpoint, error) {
 	if index < 0 || index >= maxPrivateNodeCount {
 		return Endpoint{}, fmt.Errorf("node index %d is outside 0 to %d", index, maxPrivateNodeCount-1)
 	}
-	var address [4]byte
-	binary.BigEndian.PutUint32(address[:], encodeAddress(firstPrivateAddress)+uint32(index))
-	return Endpoint{Address: netip.AddrFrom4(address), FirstPort: firstPrivatePort, LastPort: 65535}, nil
+	address := decodeAddress(encodeAddress(firstPrivateAddress) + uint32(index))
+	return Endpoint{Address: address, FirstPort: firstPrivatePort, LastPort: 65535}, nil
 }
 
 // GetSharedEndpoint returns the endpoint of node number index on the host with
@@ -55,7 +54,14 @@ func GetSharedEndpoint(host netip.Addr, index int) (Endpoint, error) {
 }
 
 func encodeAddress(address netip.Addr) uint32 {
-	return binary.BigEndian.Uint32(address.AsSlice())
+	bytes := address.As4()
+	return binary.BigEndian.Uint32(bytes[:])
+}
+
+func decodeAddress(value uint32) netip.Addr {
+	var bytes [4]byte
+	binary.BigEndian.PutUint32(bytes[:], value)
+	return netip.AddrFrom4(bytes)
 }
 
 // peerRange matches a packet whose address and port are both within bounds.
@@ -73,14 +79,15 @@ func mergeEndpoints(endpoints []Endpoint) []peerRange {
 	var ranges []peerRange
 	for _, endpoint := range slices.Compact(sorted) {
 		address := encodeAddress(endpoint.Address)
-		next := peerRange{address, address, uint32(endpoint.FirstPort), uint32(endpoint.LastPort)}
+		lastAddress := address + endpoint.ExtraAddressCount
+		next := peerRange{address, lastAddress, uint32(endpoint.FirstPort), uint32(endpoint.LastPort)}
 		if len(ranges) > 0 {
 			last := &ranges[len(ranges)-1]
 			if last.lastAddress+1 == address && last.firstPort == next.firstPort && last.lastPort == next.lastPort {
-				last.lastAddress = address
+				last.lastAddress = lastAddress
 				continue
 			}
-			if last.firstAddress == address && last.lastPort+1 == next.firstPort {
+			if last.firstAddress == address && last.lastAddress == lastAddress && last.lastPort+1 == next.firstPort {
 				last.lastPort = next.lastPort
 				continue
 			}

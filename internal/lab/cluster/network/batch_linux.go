@@ -115,15 +115,7 @@ func configureBatchSocket(_, _ string, raw syscall.RawConn) (err error) {
 
 // createDevice creates a TUN device that disappears, with its routes, when b.device is closed.
 func (b *batcher) createDevice() (device netlink.Link, err error) {
-	if b.device, err = unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0); err != nil {
-		return nil, err
-	}
-	request, err := unix.NewIfreq(batchDeviceName)
-	if err != nil {
-		return nil, err
-	}
-	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI | unix.IFF_VNET_HDR)
-	if err := unix.IoctlIfreq(b.device, unix.TUNSETIFF, request); err != nil {
+	if b.device, err = openTunnel(batchDeviceName, 0); err != nil {
 		return nil, err
 	}
 	if device, err = netlink.LinkByName(batchDeviceName); err != nil {
@@ -131,7 +123,6 @@ func (b *batcher) createDevice() (device netlink.Link, err error) {
 	}
 	prefix := "ipv4/conf/" + batchDeviceName
 	return device, errors.Join(
-		unix.IoctlSetInt(b.device, unix.TUNSETOFFLOAD, unix.TUN_F_CSUM|unix.TUN_F_TSO4),
 		netlink.LinkSetGSOMaxSegs(device, min(maxOffloadSegments, b.maxBatchSize/MTU)),
 		netlink.LinkSetMTU(device, MTU),
 		netlink.LinkSetTxQLen(device, batchQueueLength),

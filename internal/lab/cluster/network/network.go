@@ -45,9 +45,11 @@ type Rates struct {
 // Endpoint identifies one node's traffic: every packet of the node has this
 // address and a port in this range on the node's side.
 type Endpoint struct {
-	Address   netip.Addr `json:"address"`
-	FirstPort uint16     `json:"first_port"`
-	LastPort  uint16     `json:"last_port"`
+	Address netip.Addr `json:"address"`
+	// ExtraAddressCount addresses after Address belong to the endpoint too. It is 0 for a node.
+	ExtraAddressCount uint32 `json:"extra_address_count,omitempty"`
+	FirstPort         uint16 `json:"first_port"`
+	LastPort          uint16 `json:"last_port"`
 }
 
 // GetListenAddress returns the host:port of the node's listener number

@@ -28,6 +28,7 @@ var (
 
 const (
 	routerDevicePrefix = "vokalo"
+	siteDeviceName     = routerDevicePrefix + "-site"
 	nodeDeviceName     = "eth0"
 )
 
@@ -45,6 +46,8 @@ type addressing interface {
 type shaped struct {
 	launcherAddress netip.Addr
 	addressing      addressing
+	// delayLine is nil unless StartDelayLine has run.
+	delayLine *DelayLine
 
 	mutex sync.Mutex
 	links []*shapedLink
@@ -86,9 +89,15 @@ func (s *shaped) attachNode(index int, rates Rates, site *shapedLink) (Link, err
 		return nil, err
 	}
 	link := &shapedLink{endpoint: endpoint, site: site}
+	if s.delayLine != nil {
+		link.congestionControl = pathCongestionControl
+	}
 	err = s.connectLink(link, fmt.Sprintf("%s%d", routerDevicePrefix, index))
 	if err == nil {
 		err = s.addRoutes(index, link)
+	}
+	if err == nil && s.delayLine != nil && site != nil {
+		err = s.delayLine.addSiteNode(endpoint.Address)
 	}
 	if err == nil {
 		err = runInNamespace(link.namespace, func() error { return s.addressing.configureNode(endpoint) })
@@ -165,7 +174,9 @@ func (l *shapedLink) configureNodeDevice() error {
 	if err := activateDevice(device, routerHardwareAddress); err != nil {
 		return err
 	}
-	if err := netlink.RouteAdd(newRoute(device, nil, l.endpoint.Address)); err != nil {
+	route := newRoute(device, nil, l.endpoint.Address)
+	route.Congctl = l.congestionControl
+	if err := netlink.RouteAdd(route); err != nil {
 		return fmt.Errorf("add default route: %w", err)
 	}
 	return nil
@@ -173,7 +184,7 @@ func (l *shapedLink) configureNodeDevice() error {
 
 func (s *shaped) AttachSite(rates Rates) (Site, error) {
 	uplink := &shapedLink{}
-	err := s.connectLink(uplink, routerDevicePrefix+"-site")
+	err := s.connectLink(uplink, siteDeviceName)
 	if err == nil {
 		err = runInNamespace(uplink.namespace, func() error { return writeSysctls(sysctl{"ipv4/ip_forward", "1"}) })
 	}
@@ -254,6 +265,8 @@ type shapedLink struct {
 	site            *shapedLink
 	routerDevice    netlink.Link
 	nodeDeviceIndex int
+	// congestionControl, if set, replaces the namespace's default on the node's route.
+	congestionControl string
 
 	mutex sync.Mutex
 	rates Rates

@@ -27,3 +27,12 @@ func NewShared(netip.Addr) (Network, error) { return nil, errNeedsLinux }
 func StartBatching(netip.Addr, []netip.Addr, time.Duration) (io.Closer, error) {
 	return nil, errNeedsLinux
 }
+
+// DelayLine exists only on Linux.
+type DelayLine struct{}
+
+// StartDelayLine fails outside Linux.
+func StartDelayLine(Network, Paths, uint64) (*DelayLine, error) { return nil, errNeedsLinux }
+
+// Stop does nothing outside Linux.
+func (*DelayLine) Stop() DelayStatistics { return DelayStatistics{} }

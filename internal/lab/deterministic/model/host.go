@@ -1,6 +1,7 @@
 package model
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -21,6 +22,8 @@ type Host struct {
 	Delay, Jitter time.Duration
 	// LossRate is the probability that a transmission to or from the host is lost.
 	LossRate float64
+	// PacketLossRate is the probability for each of its packets. One lost packet delays the whole transmission.
+	PacketLossRate float64
 	// ReceiveBufferSize bounds the bytes of one connection that are on their way to a process or unread by it.
 	ReceiveBufferSize int
 
@@ -106,9 +109,19 @@ func (h *Host) CanReach(peer *Host) bool {
 	return !peer.isPoweredOff && !h.findPath(peer).isCut()
 }
 
-func (h *Host) isRandomlyLost(peer *Host, size int) bool {
-	rate := h.LossRate + peer.LossRate + h.findPath(peer).getLossRate(h.world.now, size)
+// isRandomlyLost draws the fate of a transmission of size bytes, of which packetCount packets have yet to arrive.
+func (h *Host) isRandomlyLost(peer *Host, size, packetCount int) bool {
+	path := h.findPath(peer)
+	rate := h.LossRate + peer.LossRate + path.getLossRate(h.world.now, size)
+	if packetRate := h.PacketLossRate + peer.PacketLossRate + path.getPacketLossRate(); packetRate > 0 {
+		rate += 1 - math.Pow(1-min(packetRate, 1), float64(packetCount))
+	}
 	return rate > 0 && h.world.Random.Float64() < rate
+}
+
+// GetDelay returns the one-way delay to peer, without jitter and queues.
+func (h *Host) GetDelay(peer *Host) time.Duration {
+	return h.Delay + peer.Delay + h.findPath(peer).getDelay()
 }
 
 // carry puts wireSize bytes on h's link, the shared links and ingress, and returns when they arrive at peer.
@@ -116,20 +129,22 @@ func (h *Host) carry(peer *Host, ingress *Link, wireSize int) time.Duration {
 	now := h.world.now
 	arrival := max(h.Egress.enqueue(now, wireSize), ingress.enqueue(now, wireSize),
 		h.findPath(peer).enqueue(now, wireSize))
-	arrival += h.Delay + peer.Delay
+	arrival += h.GetDelay(peer)
 	if jitter := h.Jitter + peer.Jitter; jitter > 0 {
 		arrival += h.world.DrawDuration(0, jitter)
 	}
 	return arrival
 }
 
-func getWireSize(size int) int {
-	return size + max(size+packetPayloadSize-1, packetPayloadSize)/packetPayloadSize*packetHeaderSize
+func countPackets(size int) int {
+	return max(size+packetPayloadSize-1, packetPayloadSize) / packetPayloadSize
 }
+
+func getWireSize(size int) int { return size + countPackets(size)*packetHeaderSize }
 
 // SendDatagram calls deliver in the process that peer runs when size bytes arrive, unless they are lost. Datagrams may be reordered.
 func (h *Host) SendDatagram(peer *Host, size int, deliver func()) {
-	if !h.CanReach(peer) || h.isRandomlyLost(peer, size) ||
+	if !h.CanReach(peer) || h.isRandomlyLost(peer, size, countPackets(size)) ||
 		max(h.Egress.getExcess(h.world.now), peer.Ingress.getExcess(h.world.now)) > 0 {
 		return
 	}

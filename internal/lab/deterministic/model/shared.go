@@ -18,6 +18,9 @@ type SharedLink struct {
 	Link
 	// CutCount, while positive, silently drops every packet.
 	CutCount int
+	// Delay is added to every packet, and PacketLossRate is the probability that one is lost.
+	Delay          time.Duration
+	PacketLossRate float64
 
 	// CarriedSize is the total of the wire bytes so far, and QueuedSize that of those that found the queue half full.
 	CarriedSize, QueuedSize int
@@ -35,6 +38,20 @@ func (h *Host) findPath(peer *Host) Path {
 
 func (l *SharedLink) isQueueing(now time.Duration) bool {
 	return l.Rate > 0 && l.freeAt-now > l.QueueLimit/2
+}
+
+func (p Path) getDelay() (delay time.Duration) {
+	for _, link := range p {
+		delay += link.Delay
+	}
+	return delay
+}
+
+func (p Path) getPacketLossRate() (rate float64) {
+	for _, link := range p {
+		rate += link.PacketLossRate
+	}
+	return rate
 }
 
 func (p Path) isCut() bool {

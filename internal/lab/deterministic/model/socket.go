@@ -75,6 +75,7 @@ type Socket struct {
 	isEstablished         bool          // a packet has been sent or received
 	retransmitTimeout     time.Duration // 0 unless the head of unsent has been lost
 	isRetryScheduled      bool
+	isRepairing           bool          // the head of unsent has been sent before, so only its lost packet is at risk
 	isWindowFull          bool          // a shared link queues, so the next transmission waits for an arrival
 	stalledAt             time.Duration // of the first transmission that was not acknowledged, or Never
 
@@ -236,11 +237,11 @@ func (s *Socket) transmit() {
 			return
 		}
 		if delay := s.checkLoss(); delay > 0 {
-			s.isRetryScheduled = true
+			s.isRetryScheduled, s.isRepairing = true, true
 			s.host.world.push(s.host.world.now+delay, (*socketRetry)(s))
 			return
 		}
-		s.retransmitTimeout, s.isEstablished = 0, true
+		s.retransmitTimeout, s.isEstablished, s.isRepairing = 0, true, false
 		next := s.unsent.pop()
 		s.unsentSize -= next.size
 		s.launch(next)
@@ -252,11 +253,16 @@ func (s *Socket) checkLoss() time.Duration {
 	if s.isLoopback() {
 		return 0
 	}
-	world, roundTrip := s.host.world, 2*(s.host.Delay+s.peerHost.Delay)
+	world, roundTrip := s.host.world, 2*s.host.GetDelay(s.peerHost)
 	isSent, isAcked := s.host.CanReach(s.peerHost), s.peerHost.CanReach(s.host)
 	if isSent && isAcked {
 		excess := max(s.host.Egress.getExcess(world.now), s.peerHost.Ingress.getExcess(world.now))
-		if excess <= 0 && !s.host.isRandomlyLost(s.peerHost, s.unsent.peek().size) {
+		size := s.unsent.peek().size
+		packetCount := countPackets(size)
+		if s.isRepairing {
+			packetCount = 1
+		}
+		if excess <= 0 && !s.host.isRandomlyLost(s.peerHost, size, packetCount) {
 			s.stalledAt = Never
 			return 0
 		}
@@ -305,7 +311,7 @@ func (s *Socket) carry(sent packet) time.Duration {
 	ackSize := (1 + sent.size/(2*packetPayloadSize) + s.setupRoundTrips) * packetHeaderSize / 2
 	s.peerHost.AddEgress(ackSize)
 	s.peerHost.findPath(s.host).enqueue(s.host.world.now, ackSize)
-	return arrival + time.Duration(2*s.setupRoundTrips)*(s.host.Delay+s.peerHost.Delay)
+	return arrival + time.Duration(2*s.setupRoundTrips)*s.host.GetDelay(s.peerHost)
 }
 
 // The tasks of a socket.

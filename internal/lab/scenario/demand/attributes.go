@@ -40,6 +40,10 @@ func accumulateWeights[T any](elements []T, getWeight func(T) float64) []float64
 	return totals
 }
 
+func accumulatePathShares(s *scenario.Scenario, tier scenario.Tier) []float64 {
+	return accumulateWeights(s.ListPathClasses(tier), func(class scenario.PathClass) float64 { return class.Share })
+}
+
 // drawIndex returns an index with the probability of its weight.
 func drawIndex(random *rand.Rand, cumulativeWeights []float64) int {
 	last := len(cumulativeWeights) - 1
@@ -62,6 +66,7 @@ type attributeSampler struct {
 	// firstEdges holds the index of each region's first edge.
 	firstEdges                                             []int
 	edgeShares, renditionShares, classShares, playerShares []float64
+	pathShares                                             []float64
 	channelRegionShares                                    [][]float64
 	// source is the state of random, and is seeded again for every viewer.
 	source rand.PCG
@@ -72,6 +77,7 @@ func newAttributeSampler(s *scenario.Scenario) *attributeSampler {
 	regions := s.Topology.Edges.PerRegion
 	sampler := &attributeSampler{
 		scenario:        s,
+		pathShares:      accumulatePathShares(s, scenario.TierViewer),
 		edgeShares:      accumulateWeights(regions, func(r scenario.Region) float64 { return float64(r.EdgeCount) }),
 		renditionShares: accumulateWeights(s.Renditions, func(r scenario.Rendition) float64 { return r.Share }),
 		playerShares:    accumulateWeights(s.Viewers.Players.ListShares(), func(share float64) float64 { return share }),
@@ -115,6 +121,9 @@ func (a *attributeSampler) drawViewer(viewer *Viewer, identity identity) {
 		}
 	}
 	viewer.Player = scenario.Player(drawIndex(random, a.playerShares))
+	if len(a.pathShares) > 0 {
+		viewer.PathClass = uint8(drawIndex(random, a.pathShares))
+	}
 }
 
 func (a *attributeSampler) drawEntries(random *rand.Rand, region int) (entries [EntryCount]int32) {

@@ -30,6 +30,8 @@ type Broadcaster struct {
 	// Entries index scenario.ListEdges. They differ unless the region has fewer edges.
 	Entries     [EntryCount]int32
 	AcceptLower bool
+	// PathClass indexes the scenario's paths.broadcasters, and is 0 without any.
+	PathClass int
 }
 
 // Viewer is one planned viewer session.
@@ -43,8 +45,8 @@ type Viewer struct {
 	Channel int32
 	// Entries index scenario.ListEdges. They differ unless the region has fewer edges.
 	Entries [EntryCount]int32
-	// Region, Rendition and Class index the scenario's lists.
-	Region, Rendition, Class             uint8
+	// Region, Rendition, Class and PathClass index the scenario's lists. PathClass is 0 without any.
+	Region, Rendition, Class, PathClass  uint8
 	Player                               scenario.Player
 	AcceptLower, UncleanExit, IgnoreHint bool
 }
@@ -124,11 +126,24 @@ func (p *Plan) planBroadcasters() {
 	for _, span := range sessions {
 		addBroadcaster(fmt.Sprintf("%s%d", scenario.UnnamedPrefix, len(p.Broadcasters)), span)
 	}
+	p.drawBroadcasterPaths()
 	exponent := 0.0
 	if s.LongTail != nil {
 		exponent = s.LongTail.Zipf
 	}
 	p.ranking = newRanking(p.Broadcasters[len(s.Channels):], exponent, random)
+}
+
+// drawBroadcasterPaths leaves the named channels in the first class.
+func (p *Plan) drawBroadcasterPaths() {
+	shares := accumulatePathShares(p.scenario, scenario.TierBroadcaster)
+	if len(shares) == 0 {
+		return
+	}
+	random := newRandom(p.scenario.Seed, domainBroadcasters, 2)
+	for id := len(p.scenario.Channels); id < len(p.Broadcasters); id++ {
+		p.Broadcasters[id].PathClass = drawIndex(random, shares)
+	}
 }
 
 // maxRedraws bounds the Zipf draws of Resolve before it scans all ranks.

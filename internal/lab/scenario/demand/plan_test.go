@@ -172,3 +172,26 @@ func BenchmarkFullScaleShare(b *testing.B) {
 		b.ReportMetric(float64(len(NewPlan(s, 0, 32).Viewers)), "viewers")
 	}
 }
+
+func TestPathClassesFollowTheirShares(t *testing.T) {
+	s, err := scenario.Load("../../../../scenarios/phone-crowd.yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.Paths.Broadcasters = []scenario.PathClass{{Name: "named", Share: 0}, {Name: "other", Share: 1}}
+	plan := NewPlan(s, 0, 1)
+	shares := make([]float64, len(s.Paths.Viewers))
+	for _, viewer := range plan.Viewers {
+		shares[viewer.PathClass] += 1 / float64(len(plan.Viewers))
+	}
+	for index, class := range s.Paths.Viewers {
+		if math.Abs(shares[index]-class.Share) > 0.02 {
+			t.Errorf("class %s has a share of %.3f, expected %g", class.Name, shares[index], class.Share)
+		}
+	}
+	for id, broadcaster := range plan.Broadcasters {
+		if isNamed := id < len(s.Channels); isNamed != (broadcaster.PathClass == 0) {
+			t.Errorf("broadcaster %s is in class %d", broadcaster.Name, broadcaster.PathClass)
+		}
+	}
+}

@@ -64,7 +64,7 @@ func (w *worker) startBroadcast(ctx context.Context, planned *demand.Broadcaster
 		sessionContext, cancel := context.WithCancelCause(ctx)
 		defer cancel(nil)
 		session := &broadcastSession{worker: w, planned: planned, cancel: cancel, record: w.recorder.NewBroadcaster(now, int64(planned.ID), planned.Name)}
-		session.uplink = newUplink(w)
+		session.uplink = newUplink(w, planned)
 		w.mutex.Lock()
 		w.broadcasts[planned.ID] = append(w.broadcasts[planned.ID], session)
 		w.mutex.Unlock()

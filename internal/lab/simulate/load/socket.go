@@ -79,6 +79,12 @@ func (s *socket) connect() error {
 		// The kernel doubles this, and has a minimum of about 2 KB.
 		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, max(2048, int(rate/8)))
 	}
+	if loop.scenario.Paths != nil {
+		source := network.GetClientAddress(network.ClientViewer, int(v.planned.PathClass), v.planned.ID)
+		if err := unix.Bind(descriptor, &unix.SockaddrInet4{Addr: source.As4()}); err != nil {
+			return loop.recordError(fmt.Errorf("bind source address %s: %w", source, err))
+		}
+	}
 	// Without a bind, the kernel may use one source port towards every relay.
 	err = connectSocket(descriptor, address)
 	if err == unix.EADDRNOTAVAIL {

@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/netip"
 	"sync"
 	"syscall"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/lab/cluster/network"
 	"github.com/vokalo-live/vokalo/internal/lab/scenario"
+	"github.com/vokalo-live/vokalo/internal/lab/scenario/demand"
 	"github.com/vokalo-live/vokalo/internal/platform/rawio"
 )
 
@@ -16,6 +19,8 @@ import (
 // by all its connections.
 type uplink struct {
 	worker *worker
+	// source is the address to bind, if it is valid.
+	source netip.Addr
 	// nominalRate is in bytes per second.
 	nominalRate float64
 
@@ -25,12 +30,19 @@ type uplink struct {
 	connections map[*uplinkConnection]struct{}
 }
 
-func newUplink(w *worker) *uplink {
+func newUplink(w *worker, planned *demand.Broadcaster) *uplink {
+	source := w.config.BroadcasterAddress
+	if w.scenario.Paths != nil {
+		source = network.GetClientAddress(network.ClientBroadcaster, planned.PathClass, int64(planned.ID))
+	}
 	rate := 0.0
 	for index := range w.scenario.Renditions {
 		rate += w.scenario.Broadcasters.UplinkXBitrate * float64(w.scenario.GetSegmentBytes(index))
 	}
-	return &uplink{worker: w, nominalRate: rate, bucket: tokenBucket{rate: rate}, connections: map[*uplinkConnection]struct{}{}}
+	return &uplink{
+		worker: w, source: source, nominalRate: rate, bucket: tokenBucket{rate: rate},
+		connections: map[*uplinkConnection]struct{}{},
+	}
 }
 
 func (u *uplink) addFault(fault *activeFault) {
@@ -98,8 +110,8 @@ func (u *uplink) dial(ctx context.Context, network, address string) (net.Conn, e
 		return nil, ctx.Err()
 	}
 	dialer := net.Dialer{KeepAlive: -1}
-	if source := u.worker.config.BroadcasterAddress; source.IsValid() {
-		dialer.LocalAddr = &net.TCPAddr{IP: source.AsSlice()}
+	if u.source.IsValid() {
+		dialer.LocalAddr = &net.TCPAddr{IP: u.source.AsSlice()}
 	}
 	socket, err := dialer.DialContext(ctx, network, address)
 	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.EADDRNOTAVAIL) {

@@ -10,7 +10,6 @@ import (
 	"github.com/vokalo-live/vokalo/internal/lab/scenario"
 	"github.com/vokalo-live/vokalo/internal/lab/scenario/demand"
 	"github.com/vokalo-live/vokalo/internal/lab/useragent"
-	"github.com/vokalo-live/vokalo/internal/lab/verify"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -163,10 +162,7 @@ func (v *viewer) startSession(now time.Duration) {
 	if w.scenario.Topology.TLS != nil {
 		v.tlsConfig = newTLSConfig()
 	}
-	v.recording.Record = w.recorder.NewViewer(now, verify.ViewerInfo{
-		ID: session.ID, Stream: stream, AcceptLower: session.AcceptLower, Player: session.Player,
-		Region: int(session.Region), Rendition: int(session.Rendition), Class: int(session.Class),
-	})
+	v.recording.Record = w.recorder.NewViewer(now, recording.DescribeSession(w.plan, session))
 	config := playback.Config{Entries: w.listEntries(session.Entries), Seed: seed, Request: wire.WatchRequest{
 		Stream: stream, Rendition: w.scenario.Renditions[session.Rendition].Name,
 		AcceptLower: session.AcceptLower, Pinned: w.scenario.Viewers.PinToEntry, Parts: session.Player == scenario.PlayerParts,

@@ -95,6 +95,7 @@ func newWorker(setup setup, output io.Writer) (*worker, error) {
 		recorder:   verify.NewRecorder(config.Scenario, config.findFirstWorker(config.HostIndex)+setup.LocalIndex),
 		broadcasts: map[int][]*broadcastSession{},
 	}
+	w.recorder.IsOnSeveralHosts = config.HostCount > 1
 	w.onAir.Store(&ChannelSet{})
 	w.plan = demand.NewHostPlan(w.scenario, w.localIndex, w.localCount, func(edge int) bool { return config.EdgeHosts[edge] == config.HostIndex })
 	w.plannedAudiences = samplePlannedAudiences(w.scenario)
