@@ -28,6 +28,7 @@ const (
 	stateSubscribing                       // no selected source has answered
 	stateFallback                          // its source is not the preferred one
 	stateForgotten                         // its sources no longer know the broadcast, as after both halls restart, or have expired it in an outage
+	stateRedundant                         // it needs a second feed
 	stateLingering                         // some demand ends when its linger time passes
 	stateSettled
 )
@@ -50,6 +51,7 @@ type route struct {
 	rate           float64 // of the requested renditions, in bytes per second
 	audience       int     // here and at subscribing relays
 	hasSubscribers bool
+	secondFeed     secondFeed
 	isLost         bool // its viewers are handed off
 }
 
@@ -62,6 +64,7 @@ type path struct {
 	openedAt       time.Time
 	paidAt         time.Time // see payForCatchUp
 	sentAudience   int
+	isSecondFeed   bool
 	status         wire.Status
 	receivedStatus wire.Status // ahead of status; belongs to Connection.HandleFrame
 	requests       [segment.MaxRenditions]struct{ isActive, hasParts bool }
@@ -90,11 +93,14 @@ func (r *Router) reconcileRoute(current *route, now time.Time) {
 	selected := r.selectTargets(current, demand.Lease, now)
 	isAnswered := false
 	for _, t := range selected.targets {
-		if p := current.findPath(t); p == nil {
-			r.openPath(current, t, demand.MayUseReserve, now)
-		} else if p.status.State != wire.StatePending {
-			isAnswered = true
+		isSecondFeed := t == selected.secondFeed
+		p := current.findPath(t)
+		if p == nil {
+			p = r.openPath(current, t, demand.MayUseReserve && !isSecondFeed, now)
 		}
+		p.isSecondFeed = isSecondFeed
+		p.sendAudience()
+		isAnswered = isAnswered || p.status.State != wire.StatePending
 	}
 	// Make before break: an old path may still deliver until a new one answers.
 	for _, p := range slices.Clone(current.paths) {
@@ -116,6 +122,8 @@ func (r *Router) reconcileRoute(current *route, now time.Time) {
 		state = stateFallback
 	case !current.forgottenSince.IsZero() || now.Before(current.expiresAt):
 		state = stateForgotten
+	case current.secondFeed.isNeeded:
+		state = stateRedundant
 	case demand.Lingering:
 		state = stateLingering
 	}
@@ -282,7 +290,7 @@ func (r *Router) closeRoute(closed *route) {
 	closed.stream.Release()
 }
 
-func (r *Router) openPath(owner *route, t target, mayUseReserve bool, now time.Time) {
+func (r *Router) openPath(owner *route, t target, mayUseReserve bool, now time.Time) *path {
 	r.lastPathID++
 	c := t.source.connection
 	p := &path{target: t, connection: c, id: r.lastPathID, route: owner, openedAt: now}
@@ -291,7 +299,7 @@ func (r *Router) openPath(owner *route, t target, mayUseReserve bool, now time.T
 	c.paths[p.id] = p
 	c.pathMutex.Unlock()
 	c.link.Send(wire.Subscribe{ID: p.id, Stream: owner.stream.Name, Slot: t.slot, Token: t.token, MayUseReserve: mayUseReserve})
-	p.sendAudience()
+	return p
 }
 
 // sendRequests tells p's source what has changed in demand.

@@ -160,7 +160,8 @@ func (r *Router) Tick(now time.Time) {
 		r.shedRoutes(now)
 	}
 	for _, each := range r.routes {
-		if isHealthChanged || each.state != stateSettled || each.hasParts && each.hasLateSource(now) {
+		isSettled := each.state == stateSettled && !each.secondFeed.isNeeded
+		if isHealthChanged || !isSettled || each.hasParts && each.hasLateSource(now) {
 			r.reconcileRoute(each, now)
 		}
 	}

@@ -22,6 +22,7 @@ type target struct {
 // selection is where a stream should be pulled from.
 type selection struct {
 	targets     []target
+	secondFeed  target // one of targets, or zero
 	isPreferred bool
 	// isReachable is false if this relay is cut off from the stream while another relay may not be.
 	isReachable bool
@@ -71,6 +72,9 @@ func (r *Router) selectTargets(current *route, lease live.Lease, now time.Time) 
 		selected.isPreferred = candidates[0].slot == location.slots[0].ID && !hasLease
 		selected.isPartial = false
 		selected.addTarget(current, candidates, r.recovery.isLinkLimited, now)
+		if !hasLease {
+			r.addSecondFeed(&selected, current, candidates, location.slots, now)
+		}
 	case !hasLease:
 		r.addDirectPulls(&selected, current, &location, now)
 		if len(selected.targets) == 0 {

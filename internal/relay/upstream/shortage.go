@@ -55,6 +55,7 @@ func (r *Router) rankRoutes() {
 		each.hasSubscribers = remoteAudience > 0
 		each.audience = r.observed.ViewerCounts[each.stream.Name] + remoteAudience
 		r.recovery.demandRate += each.rate
+		each.secondFeed.update(each.audience)
 		for _, p := range each.paths {
 			p.sendAudience()
 		}
@@ -65,7 +66,11 @@ func (r *Router) rankRoutes() {
 }
 
 func (p *path) sendAudience() {
-	if audience := p.route.audience; live.IsAudienceChanged(p.sentAudience, audience) {
+	audience := p.route.audience
+	if p.isSecondFeed {
+		audience = 1 // so the parent sends it last
+	}
+	if live.IsAudienceChanged(p.sentAudience, audience) {
 		p.sentAudience = audience
 		p.connection.link.Send(wire.Audience{ID: p.id, ViewerCount: audience})
 	}
