@@ -44,6 +44,8 @@ relay:
   #hall: ""
   # Rack or host whose relays can fail together. Default: none.
   #rack: ""
+  # Outbound rate of the link that all central relays share; give each the same. Default: estimated.
+  #site_mbps: 0
   # Where viewers and broadcasters reach this relay. Redirects and handoffs name it.
   public_url: https://edge-1.example.com
   # Default: the port of public_url, on all addresses.

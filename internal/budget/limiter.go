@@ -22,6 +22,8 @@ const (
 // writes only while the queue is short, so it never delays priority traffic by
 // more than bulkLead. A nil Limiter imposes no limit.
 type Limiter struct {
+	parent *Limiter // nil unless it is from NewChild
+
 	mutex     sync.Mutex
 	rate      float64
 	busyUntil time.Time
@@ -30,6 +32,10 @@ type Limiter struct {
 
 // NewLimiter returns a limiter of rate wire bytes per second.
 func NewLimiter(rate float64) *Limiter { return &Limiter{rate: rate} }
+
+// NewChild returns a limiter for bulk writers, which are subject to both its rate and that of l. Its own rate is +Inf
+// until SetRate.
+func (l *Limiter) NewChild() *Limiter { return &Limiter{parent: l, rate: math.Inf(1)} }
 
 // SetRate changes the rate of later writes.
 func (l *Limiter) SetRate(rate float64) {
@@ -56,7 +62,7 @@ func (l *Limiter) Charge(now time.Time, wireSize int) time.Duration {
 	backlog := max(l.busyUntil.Sub(now), 0)
 	l.busyUntil = now.Add(backlog + time.Duration(float64(wireSize)/l.rate*float64(time.Second)))
 	l.total += float64(wireSize)
-	return max(backlog-priorityLead, 0)
+	return max(backlog-priorityLead, l.parent.Charge(now, wireSize))
 }
 
 // GetAllowance returns the wire bytes that bulk writers may write now. When that
@@ -68,7 +74,9 @@ func (l *Limiter) GetAllowance(now time.Time) (wireSize int, delay time.Duration
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	backlog := max(l.busyUntil.Sub(now), 0)
-	return int((bulkLead - backlog).Seconds() * l.rate), max(backlog-(bulkLead-batchTime), 0)
+	wireSize, delay = l.parent.GetAllowance(now)
+	ownSize := min((bulkLead-backlog).Seconds()*l.rate, float64(wireSize))
+	return int(ownSize), max(backlog-(bulkLead-batchTime), delay)
 }
 
 // GetBatchSize returns the bytes that the link carries in batchTime: the largest write that keeps pacing smooth.
@@ -78,5 +86,6 @@ func (l *Limiter) GetBatchSize() int {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return max(int(l.rate*batchTime.Seconds()), 2*packetPayload)
+	size := min(l.rate*batchTime.Seconds(), float64(l.parent.GetBatchSize()))
+	return max(int(size), 2*packetPayload)
 }

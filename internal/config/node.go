@@ -48,6 +48,7 @@ type Relay struct {
 	Region               string        `yaml:"region,omitempty" help:"viewers are redirected within their region first"`
 	Hall                 string        `yaml:"hall,omitempty" help:"a or b: the hall in which a central relay stands (default: unknown)"`
 	Rack                 string        `yaml:"rack,omitempty" help:"rack or host whose relays can fail together (default: none)"`
+	SiteMbps             float64       `yaml:"site_mbps,omitempty" help:"outbound rate of the link that all central relays share; give each the same (default: estimated)"`
 	LaunchToken          string        `yaml:"launch_token,omitempty"` // with which a cloud relay gets its certificate
 	PublicListen         string        `yaml:"public_listen,omitempty" help:"listener for clients (default: the port of the public URL, on all addresses)"`
 	PublicURL            string        `yaml:"public_url,omitempty" help:"base URL at which clients reach this relay"`

@@ -122,6 +122,10 @@ func (n *Node) validate(role topology.Role) []problem {
 		v.checkOptionalHall("relay.hall", n.Relay.Hall)
 		isCentral := n.Relay.Tier == topology.TierCentral
 		v.require(isCentral || n.Relay.Hall == "", "relay.hall", "needs tier central, got tier %q", n.Relay.Tier)
+		siteMbps := n.Relay.SiteMbps
+		v.require(isCentral || siteMbps == 0, "relay.site_mbps", "needs tier central, got tier %q", n.Relay.Tier)
+		isSiteRateValid := siteMbps >= 0 && siteMbps <= maxLinkMbps
+		v.require(isSiteRateValid, "relay.site_mbps", "expected 0 to %d, got %v", maxLinkMbps, siteMbps)
 	case topology.RoleOrigin:
 		v.checkLink(n)
 		v.checkChoice("origin.hall", n.Origin.Hall, topology.Halls[:]...)

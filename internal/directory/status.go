@@ -72,6 +72,7 @@ func (t *term) observeHealth(status *admin.Status) health.Cluster {
 		}
 		t.addNode(status, node, oldestReportAt, now)
 	}
+	status.SiteLink = describeSiteLink(t.listCentralReports(now), status.Tiers)
 	return cluster
 }
 

@@ -123,6 +123,7 @@ func (c *Conn) start(options Options, peerClock time.Duration) {
 	if socket, ok := c.socket.Conn.(*rawio.Conn); ok {
 		socket.TuneForLongPath()
 		retransmit.LimitTimeout(socket)
+		c.health.GetReadDelay = socket.GetSchedulingDelay
 	}
 	c.socket.BeginCoalescing()
 	if options.BatchReads {

@@ -51,6 +51,10 @@ type PeerState struct {
 	HasHeartbeat bool
 	// Silence is the time since its arrival, and Staleness is as for Health.GetStaleness.
 	Silence, Staleness time.Duration
+	// QueueShare is the share of this end's latest heartbeats that have met a queue on their way. It is valid only with
+	// HasQueueShare, which a new link and a node of an earlier release lack.
+	QueueShare    float64
+	HasQueueShare bool
 }
 
 // GetLag bounds how long ago the peer may have had media for this end that has not been received yet.
@@ -60,6 +64,9 @@ func (s PeerState) GetLag() time.Duration { return s.Staleness + s.BacklogDelay 
 // a link clock, which is monotonic and starts with the connection; every now is a reading of the local one.
 // One goroutine calls Start and HandleHeartbeat, and any may call the other methods.
 type Health struct {
+	// GetReadDelay, if set, returns the least time for which the latest heartbeat has waited for this process.
+	GetReadDelay func() time.Duration
+
 	// clockOffset is the least observed (local clock - peer clock), as of clockOffsetAt.
 	clockOffset, clockOffsetAt time.Duration
 	peerSignedTrust            string // of the latest heartbeat
@@ -74,6 +81,8 @@ type Health struct {
 	peerBacklogDelay atomic.Int64
 
 	sentAt, pacingTime atomic.Int64 // of this end's latest heartbeat, and the waits since
+
+	queue queueMeter
 }
 
 // Start records the peer's hello, which carried peerClock.
@@ -95,13 +104,10 @@ func (h *Health) AppendHeartbeat(buffer []byte, now time.Duration, heartbeat Hea
 	e.PutDuration(now)
 	e.PutDuration(h.GetStaleness(now))
 	e.PutUint(heartbeat.Status)
-	if heartbeat.Conditions != 0 || heartbeat.BacklogDelay > 0 || heartbeat.SignedTrust != "" {
-		e.PutUint(uint64(heartbeat.Conditions))
-		e.PutDuration(heartbeat.BacklogDelay)
-	}
-	if heartbeat.SignedTrust != "" {
-		e.PutString(heartbeat.SignedTrust)
-	}
+	e.PutUint(uint64(heartbeat.Conditions))
+	e.PutDuration(heartbeat.BacklogDelay)
+	e.PutString(heartbeat.SignedTrust)
+	e.PutUint(h.queue.getCode())
 	return e.EndFrame()
 }
 
@@ -109,13 +115,16 @@ func (h *Health) AppendHeartbeat(buffer []byte, now time.Duration, heartbeat Hea
 func (h *Health) HandleHeartbeat(now time.Duration, frame wire.Frame) error {
 	d := wire.NewDecoder(frame)
 	peerClock, peerStaleness, peerStatus := d.GetDuration(), d.GetDuration(), d.GetUint()
-	var conditions uint64
+	var conditions, queueCode uint64
 	var backlogDelay time.Duration
 	if len(d.GetRest()) > 0 {
 		conditions, backlogDelay = d.GetUint(), d.GetDuration()
 	}
 	if h.peerSignedTrust = ""; len(d.GetRest()) > 0 {
 		h.peerSignedTrust = d.GetString()
+	}
+	if len(d.GetRest()) > 0 {
+		queueCode = d.GetUint()
 	}
 	if err := d.Err(); err != nil {
 		return err
@@ -129,7 +138,17 @@ func (h *Health) HandleHeartbeat(now time.Duration, frame wire.Frame) error {
 	h.peerConditions.Store(conditions)
 	h.peerBacklogDelay.Store(int64(backlogDelay))
 	h.hasHeartbeat.Store(true)
+	h.queue.peerCode.Store(queueCode)
+	h.queue.recordSample(h.hasMetQueue(now - peerClock - h.clockOffset))
 	return nil
+}
+
+// hasMetQueue reports whether the path, and not this process, has added delay to the latest heartbeat.
+func (h *Health) hasMetQueue(delay time.Duration) bool {
+	if delay >= minQueueDelay && h.GetReadDelay != nil {
+		delay -= h.GetReadDelay()
+	}
+	return delay >= minQueueDelay
 }
 
 // CheckTimeout returns an error if the link must be closed. queueDelay is the age of the oldest unwritten frame.
@@ -155,7 +174,9 @@ func (h *Health) GetPeerStaleness() time.Duration { return time.Duration(h.peerS
 
 // GetPeerState returns what the peer's heartbeats show.
 func (h *Health) GetPeerState(now time.Duration) PeerState {
+	queueShare, hasQueueShare := h.queue.getPeerShare()
 	return PeerState{
+		QueueShare: queueShare, HasQueueShare: hasQueueShare,
 		HasHeartbeat: h.hasHeartbeat.Load(),
 		Heartbeat: Heartbeat{
 			Status:       h.peerStatus.Load(),

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 
 	"github.com/vokalo-live/vokalo/internal/budget"
-	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/topology"
@@ -112,7 +111,8 @@ func (s *Server) subscribeLocked(peer *Peer, request wire.Subscribe) {
 	}
 	s.lastSerial++
 	added := &subscriber{server: s, peer: peer, flow: flow{id: request.ID}, serial: s.lastSerial, slot: slot,
-		token: request.Token}
+		token: request.Token, stream: s.table.Acquire(request.Stream)}
+	defer added.stream.Release() // the subscription keeps it
 	added.subscription = s.table.Subscribe(request.Stream,
 		Lease{Slot: request.Slot, Token: slot.Token, MayUseReserve: request.MayUseReserve, AcceptsExpired: true, isDirect: isDirect}, added)
 	added.subscription.setAudience(1)
@@ -264,20 +264,14 @@ func (s *Server) IsLateAtMostPeers() bool {
 func (s *Server) CountSubscribers() (heardCount, silentCount int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	const maxSilence = timing.LeaseRenewalInterval + link.StalenessLimit // subscribers send heartbeats at that interval
 	for peer := range s.peers {
-		if peer.hasSubscribed && peer.link.GetPeerState().Silence < maxSilence && !peer.backlog.isStalled() {
+		if peer.hasSubscribed && peer.link.GetPeerState().Silence < maxSubscriberSilence && !peer.backlog.isStalled() {
 			heardCount++
 		} else if peer.hasSubscribed {
 			silentCount++
 		}
 	}
 	return heardCount, silentCount
-}
-
-// HaveMostPeers reports whether most subscribing nodes report condition.
-func (s *Server) HaveMostPeers(condition link.Conditions) bool {
-	return s.isTrueOfMostPeers(func(peer *Peer) bool { return peer.link.GetPeerState().Conditions&condition != 0 })
 }
 
 // isTrueOfMostPeers leaves out the nodes that have never subscribed: they only stand by, or watch this one's

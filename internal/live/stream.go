@@ -21,6 +21,7 @@ type Stream struct {
 	referenceCount       int // guarded by table.mutex
 	isConfirmed, isOnAir atomic.Bool
 	remoteAudience       atomic.Int64 // the sum of the subscriptions' audience
+	outsideRate          atomic.Int64 // promised to subscribers outside the site
 	partRequestCount     atomic.Int32 // of all renditions; written under mutex
 
 	mutex         sync.Mutex

@@ -14,6 +14,7 @@ type subscriber struct {
 	serial       uint64 // order of creation on this server
 	slot         *slotState
 	token        uint64 // as the subscriber has named it
+	stream       *Stream
 	subscription *Subscription
 
 	// Guarded by the stream's mutex.
@@ -73,6 +74,9 @@ func (p *subscriber) setRate(rate int64) {
 		p.markIncrease()
 	}
 	total.Add(rate - p.rate)
+	if p.peer.isOutsideSite() {
+		p.stream.outsideRate.Add(rate - p.rate)
+	}
 	p.peer.backlog.rate.Add(rate - p.rate)
 	p.rate = rate
 }

@@ -20,6 +20,7 @@ import (
 func (r *relay) registerMonitoring(registerer prometheus.Registerer) {
 	monitor.RegisterReadiness(registerer, r.checkReadiness)
 	monitor.RegisterSessions(registerer, &r.sessions)
+	r.registerSiteLinkMetrics(registerer)
 	bbrAvailable := promauto.With(registerer).NewGauge(prometheus.GaugeOpts{Name: "vokalo_relay_bbr_available", Help: "1 if the relay may select BBR for distant viewers."})
 	if err := delivery.CheckBBR(); err != nil {
 		r.logger.Warn("BBR is not available, so distant viewers on lossy paths may fall behind", "error", err)

@@ -22,6 +22,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/directory/agent"
 	"github.com/vokalo-live/vokalo/internal/httpserver"
 	"github.com/vokalo-live/vokalo/internal/link"
+	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 	"github.com/vokalo-live/vokalo/internal/relay/encoder"
 	"github.com/vokalo-live/vokalo/internal/relay/gateway"
@@ -151,6 +152,7 @@ func start(ctx context.Context, node config.Node, keys *auth.Keys, logger *slog.
 	}
 	r.Relay = wiring.New(wiring.Options{
 		Drivers: drivers, Self: self, Keys: keys, Directory: r.directory, Now: time.Now, Seed: rand.Uint64(),
+		Settings:             admission.Settings{SiteRate: config.ConvertMbps(node.Relay.SiteMbps)},
 		CDNSecret:            node.Relay.CDNSecret,
 		FetchStatus:          func(address string) int { return hls.FetchStatus(address, keys.NewPublicClientConfig) },
 		SpareConnectionCount: int(spareDescriptorShare * resource.GetDescriptorLimit()),

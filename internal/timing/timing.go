@@ -23,6 +23,9 @@ const (
 const (
 	// LinkHeartbeatInterval suits a peer that judges the sender's health.
 	LinkHeartbeatInterval = 200 * time.Millisecond
+	// ParentHeartbeatInterval replaces it at a parent, whose heartbeats also sample the queue of the site's link. It
+	// divides no usual duration of a segment or a part, so the samples fall on every phase of their bursts.
+	ParentHeartbeatInterval = 190 * time.Millisecond
 	// LinkStalenessLimit is the age of the latest heartbeat at which a link is unhealthy.
 	LinkStalenessLimit = 550 * time.Millisecond
 	// LinkWriteSpacing is the interval at which a busy link writes whole segments. Parts and a quiet link do not wait.

@@ -43,6 +43,8 @@ type Report struct {
 
 	CDN *CDNReport `json:"cdn,omitempty"` // nil for an origin, and for a relay of the previous release
 
+	SiteLink *SiteLinkReport `json:"site_link,omitempty"` // of a central relay
+
 	CanTranscode bool `json:"can_transcode,omitempty"` // the relay has ffmpeg
 
 	DeliveryDelay time.Duration `json:"delivery_delay,omitempty"` // recent worst, from the end of capture to the write to a viewer
@@ -153,6 +155,7 @@ type Loads struct {
 	// every viewer. HLS sessions that began before it have their requested rendition, and later ones that of their ticket.
 	UpgradedBefore time.Time
 	CDN            CDNHint
+	SiteLink       SiteLinkHint
 }
 
 // ErrRevoked reports a publish token that was issued before its stream's key was revoked.

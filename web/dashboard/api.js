@@ -13,9 +13,11 @@
  * @typedef {Problem & {until?: string, viewer_count: number, stream_count: number,
  *   streams?: {name: string, duties: string[], viewer_count?: number}[]}} Incident
  * @typedef {{id: string, address: string, admin_url?: string, phase: string}} Replica
+ * @typedef {{estimate: number, is_lower_bound: boolean, copies: number, viewers: number, blocked?: string,
+ *   waiting_viewer_count: number}} SiteLink
  * @typedef {Load & {health: string, problems: Problem[], replicas: Replica[], leader: string, term: number, shard_count: number,
  *   stalled_viewer_count: number, queued_stream_count: number, ready: boolean, not_ready_reason?: string,
- *   partial?: boolean, cdn_viewer_count: number, autoscaler?: Autoscaler}} Status
+ *   partial?: boolean, cdn_viewer_count: number, site_link?: SiteLink, autoscaler?: Autoscaler}} Status
  * @typedef {{viewer_count: number, broadcaster_count: number, encoder_count: number, limit: number, reserved: number,
  *   ack_backlog: number, disk_free_bytes?: number}} Report
  * @typedef {{id: string, tier: string, region?: string, hall?: string, shard: number, state: string, live: boolean,

@@ -14,6 +14,14 @@ function createTotal(label, value, detail, severity = "") {
   return createElement("div", "panel", createElement("span", "muted", label), createElement("strong", severity, value), createElement("span", "muted", detail));
 }
 
+/** @param {import("./api.js").SiteLink} link */
+function createSiteLinkTotal({ estimate, is_lower_bound, copies, viewers, blocked, waiting_viewer_count }) {
+  const use = `copies ${formatRate(copies)}, viewers ${formatRate(viewers)}`;
+  const queue = blocked ? `; full for ${blocked.replace("_", " ")}, ${formatCount(waiting_viewer_count)} queued` : "";
+  const rate = (is_lower_bound ? "≥ " : "") + formatRate(estimate);
+  return createTotal("Site link", rate, use + queue, blocked ? "warning" : "");
+}
+
 /** @param {Status} status */
 export function renderTotals(status) {
   const sumField = (/** @type {keyof import("./api.js").Tier} */ field) => sumRelays(status, field);
@@ -31,6 +39,7 @@ export function renderTotals(status) {
     delay > 0
       ? createTotal("Worst delay", formatSeconds(delay), `of ${DELAY_LIMIT_SECONDS} s after capture`, delaySeverity)
       : createTotal("Worst delay", stalledCount > 0 ? "No video" : "–", "no delivery measured", stalledCount > 0 ? "bad" : ""),
+    ...(status.site_link ? [createSiteLinkTotal(status.site_link)] : []),
   );
 }
 

@@ -52,6 +52,8 @@ type Status struct {
 	Replicas       []Replica `json:"replicas"`
 	// Demand is the reserved plus queued rate of all live relays, at the requested renditions.
 	Demand float64 `json:"demand"`
+	// SiteLink is nil while that link is neither declared nor measured.
+	SiteLink *SiteLink `json:"site_link,omitempty"`
 	// Autoscaler is nil when no cloud provider is configured.
 	Autoscaler *autoscale.Status `json:"autoscaler,omitempty"`
 }

@@ -26,6 +26,7 @@ const minUpgradeAge = 12 * time.Second
 type loadIndex struct {
 	all, central, freeCloud         []*Session
 	cdn                             topology.CDNHint
+	siteLink                        topology.SiteLinkHint
 	regions                         map[string][]*Session
 	queuedRate, reserveUsed, refill float64
 	upgradedBefore                  int64         // see protocol.Loads
@@ -78,6 +79,7 @@ func (t *Tracker) indexLoads(nodes []*state.Node, now time.Duration) {
 			index.clockOffset = offsets[len(offsets)/2]
 		}
 	}
+	index.siteLink = t.sumSiteLink(nodes, now)
 	index.cdn = computeCDNHint(index.all)
 	index.cdn.NominalFillerUntil = t.loads.cdn.NominalFillerUntil
 	t.loads = index
@@ -117,7 +119,7 @@ func (t *Tracker) SampleLoads(region string) *protocol.Loads {
 	loads := &protocol.Loads{
 		NodeIDs: make([]string, len(sample)), Rates: make([][4]int64, len(sample)), QueuedRate: int64(t.loads.queuedRate),
 		FreeCloudCount: len(t.loads.freeCloud), ReserveUsed: int64(t.loads.reserveUsed), Refill: int64(t.loads.refill),
-		UpgradedBefore: t.loads.upgradedBefore, CDN: t.loads.cdn,
+		UpgradedBefore: t.loads.upgradedBefore, CDN: t.loads.cdn, SiteLink: t.loads.siteLink,
 	}
 	for index, session := range sample {
 		loads.NodeIDs[index] = session.node.ID

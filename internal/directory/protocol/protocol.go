@@ -120,6 +120,8 @@ type Loads struct {
 	ServedWaits []int `json:"served_waits,omitempty"`
 
 	CDN topology.CDNHint `json:"cdn,omitzero"`
+
+	SiteLink topology.SiteLinkHint `json:"site_link,omitzero"`
 }
 
 // Expand returns the loads in the form that relays use.
@@ -127,7 +129,7 @@ func (l *Loads) Expand(receivedAt time.Time) *topology.Loads {
 	loads := &topology.Loads{
 		Relays:     make([]topology.RelayLoad, min(len(l.NodeIDs), len(l.Rates))),
 		QueuedRate: float64(l.QueuedRate), FreeCloudCount: l.FreeCloudCount, NextCapacityIn: l.NextCapacityIn, ReceivedAt: receivedAt,
-		ReserveUsed: float64(l.ReserveUsed), Refill: float64(l.Refill), CDN: l.CDN,
+		ReserveUsed: float64(l.ReserveUsed), Refill: float64(l.Refill), CDN: l.CDN, SiteLink: l.SiteLink,
 	}
 	if l.UpgradedBefore != 0 {
 		loads.UpgradedBefore = time.UnixMilli(l.UpgradedBefore)

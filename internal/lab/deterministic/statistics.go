@@ -75,4 +75,7 @@ func (r *relayProcess) traceLoad() {
 	r.sim.trace(r.getName(), "load viewers=%d/%.0f%% gateway=%d/%.0f%% parent=%d/%.0f%% free=%.0f%% reserve_free=%.0f%% reserve_used=%.0f%% queued=%d delay=%v",
 		report.Viewers, percent*report.ViewerRate, report.Broadcasters, percent*report.GatewayRate, report.Subscriptions, percent*report.ParentRate,
 		percent*report.Free, percent*report.ReserveFree, percent*report.ReserveUsed, report.QueuedViewers, report.DeliveryDelay.Round(time.Millisecond))
+	if report.SiteLink != nil {
+		r.sim.trace(r.getName(), "site link %+v", *report.SiteLink)
+	}
 }

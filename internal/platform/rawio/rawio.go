@@ -118,6 +118,15 @@ func (c *Conn) GetBatchingDelay() (delay time.Duration) {
 	return delay
 }
 
+// GetSchedulingDelay returns the least time for which the data that was last read has waited for this process. It is 0
+// with read batching, where GetBatchingDelay includes that time.
+func (c *Conn) GetSchedulingDelay() (delay time.Duration) {
+	if !c.batched.Load() {
+		c.raw.Control(func(descriptor uintptr) { delay = getTimeSinceData(descriptor) })
+	}
+	return delay
+}
+
 // WriteTo hides that of net.TCPConn, with which io.Copy would bypass Read.
 func (c *Conn) WriteTo(destination io.Writer) (int64, error) {
 	return io.Copy(destination, struct{ io.Reader }{c})

@@ -83,6 +83,7 @@ func (c *Controller) getFree(priority ledger.Priority) float64 {
 	}
 	// Subscriptions take nothing from the limit on viewers.
 	free = min(free, c.getFreeViewerRate(priority)+c.ledger.SumHolds(ledger.HoldEndedSubscriptions)) - heldRate
+	free = min(free, c.getSiteFree(priority))
 	if c.ledger.IsLate() {
 		return min(free, 0)
 	}
@@ -115,14 +116,17 @@ func (c *Controller) Fits(priority ledger.Priority, cost ledger.Cost) bool {
 }
 
 func (c *Controller) fits(priority ledger.Priority, cost ledger.Cost) bool {
-	return c.ledger.Fits(priority, cost) && c.leavesExpectedLoad(priority, cost.Rate)
+	return c.ledger.Fits(priority, cost) && c.leavesExpectedLoad(priority, cost.Rate) &&
+		c.fitsSiteLink(priority, cost.Kind, cost.Rate)
 }
 
 func (c *Controller) fitsChange(priority ledger.Priority, current, next ledger.Cost) bool {
 	if isAdmissionDisabled && priority > ledger.PriorityUpgrade {
 		return true
 	}
-	return c.ledger.FitsChange(priority, current, next) && c.leavesExpectedLoad(priority, next.Rate-current.Rate)
+	addedRate := next.Rate - current.Rate
+	return c.ledger.FitsChange(priority, current, next) && c.leavesExpectedLoad(priority, addedRate) &&
+		c.fitsSiteLink(priority, next.Kind, addedRate)
 }
 
 // leavesExpectedLoad reports whether addedRate at priority leaves what getFree holds back.

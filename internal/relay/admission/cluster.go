@@ -123,6 +123,7 @@ func (c *Controller) SetView(view *topology.View) {
 	k.ownShares = ledger.GetShares(c.self.Tier, fleet)
 	k.parentShare = ledger.GetParentShare(c.self.Tier, fleet)
 	c.indexPeers(fleet)
+	c.weighSiteShare()
 	k.maxLoad = links.ComputeMaxViewerRate(c.self.Tier, c.self.EgressRate, c.settings.ReserveFactor)
 }
 
@@ -173,6 +174,7 @@ func (c *Controller) setLoads(loads *topology.Loads) {
 		k.upgradedBefore = loads.UpgradedBefore
 	}
 	c.queue.reportedRates = [...]float64{c.queue.reportedRates[1], c.queue.reportedRates[2], c.queue.total.rate}
+	c.site.SetHint(loads.ReceivedAt, loads.SiteLink)
 	senders := k.countSenders(loads)
 	c.fillPools(loads, senders)
 	c.setBudgets(loads, senders)
@@ -206,14 +208,15 @@ func (c *Controller) fillPools(loads *topology.Loads, senders senderCounts) {
 		k.spill[spillIndex].add(p, load.Free-minSpillShare*p.EgressRate)
 		k.gateways[slices.Index(gatewayTiers[:], p.Tier)].add(p, p.getFree(ledger.PrioritySeller))
 		k.drain.add(p, p.getFree(ledger.PriorityDrain))
-		k.resume.add(p, load.ReserveFree)
 		unreserved := load.Refill - c.ledger.GetTypicalRate()
 		k.refill.add(p, min(unreserved, maxRefillShare*p.EgressRate))
 		k.unreserved.add(p, unreserved)
 		if p.Tier == topology.TierCentral {
-			k.centralDrain.add(p, p.getFree(ledger.PriorityDrain))
+			k.resume.add(p, loads.SiteLink.LimitResumeRate(load.ReserveFree))
+			k.centralDrain.add(p, loads.SiteLink.LimitResumeRate(p.getFree(ledger.PriorityDrain)))
 			continue
 		}
+		k.resume.add(p, load.ReserveFree)
 		k.outsideDrain.add(p, p.getFree(ledger.PriorityDrain))
 		k.outsideSite.add(p, load.ReserveFree)
 		k.rebalance.add(p, (load.Spare-minSpillShare*p.EgressRate)/senders[max(spillIndex, spillEdge)])

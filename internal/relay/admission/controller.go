@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/relay/ledger"
+	"github.com/vokalo-live/vokalo/internal/sitelink"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -23,6 +24,8 @@ type Settings struct {
 	// because fewer of them get in during a surge. Only `vokalo plan` sets it, for comparisons; see
 	// journal/admission.md.
 	DisableAdmitLow bool
+	// SiteRate is the declared rate of the link that the site shares, or 0 to estimate it.
+	SiteRate float64
 }
 
 // Action is the kind of a Decision.
@@ -58,6 +61,7 @@ type Controller struct {
 
 	ledger    *ledger.Ledger
 	cluster   cluster
+	site      *sitelink.Share // unlimited outside the site
 	accepting bool
 	sealed    bool // the relay is empty, and admits nothing again
 	tickedAt  time.Time
@@ -86,6 +90,7 @@ func NewController(self topology.Node, settings Settings, seed uint64) *Controll
 	return &Controller{
 		self: self, settings: settings, random: rand.New(rand.NewPCG(seed, 0)), ledger: ledger.New(self),
 		selfHash: topology.HashString(self.ID), audiences: audienceEstimator{sessionDuration: initialSessionDuration},
+		site: sitelink.NewShare(sitelink.Config{DeclaredRate: settings.SiteRate, RelayRate: self.EgressRate}),
 	}
 }
 
@@ -174,6 +179,7 @@ func (c *Controller) FillReport(report *topology.Report) {
 	if c.cluster.maxLoad > 0 {
 		report.Limit = min(report.Limit, c.ledger.GetReserved()-viewers.Rate+c.cluster.maxLoad)
 	}
+	c.fillSiteReport(report)
 	report.ViewerRate = viewers.Rate
 	report.GatewayRate = c.ledger.GetTotal(ledger.KindSeller, ledger.KindEncoder).Rate
 	report.ParentRate = c.ledger.GetTotal(ledger.KindSubscriptions).Rate

@@ -142,7 +142,7 @@ func (c *Controller) appendMoves(moves []Move, now time.Time, entries iter.Seq[*
 func (c *Controller) getViewerSurplus() demand {
 	if c.self.Tier == topology.TierCentral {
 		// These move into the others' reserves, because nothing else can absorb the failure of another central relay.
-		if excess := -c.ledger.GetFree(ledger.PriorityDrain); excess > 0 {
+		if excess := max(-c.ledger.GetFree(ledger.PriorityDrain), c.getSiteOverload()); excess > 0 {
 			rate := min(excess, maxRebalanceShare*c.ledger.GetLinkRate())
 			return demand{reason: wire.HandoffDrain, rate: rate, isForBalance: true}
 		}

@@ -56,7 +56,8 @@ func (c *Controller) SkipReleaseHold(unused *ledger.Entry) {
 
 // getReserveUsed returns the rate of the viewers that must leave for this relay's reserve to be whole.
 func (c *Controller) getReserveUsed() float64 {
-	used := min(-c.ledger.GetFree(ledger.PriorityKeep), c.ledger.GetViewerTotal().Rate)
+	free := min(c.ledger.GetFree(ledger.PriorityKeep), c.getSiteFree(ledger.PriorityKeep))
+	used := min(-free, c.ledger.GetViewerTotal().Rate)
 	if used < c.ledger.GetTypicalRate() { // the last viewer admitted may extend beyond a limit
 		return 0
 	}

@@ -11,7 +11,6 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/budget"
-	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/relay/gateway/forwarding"
@@ -25,6 +24,7 @@ type Duties struct {
 	Edge interface { // edge.Core
 		UpgradeViewers()
 		RefreshSessions()
+		DisplaceViewers(rate float64)
 	}
 	HLS interface { // hls.Server
 		Tick(isDraining bool)
@@ -39,7 +39,8 @@ type Duties struct {
 		GetLoad() live.Load
 		GetRatesByStream() map[string]float64
 		IsLateAtMostPeers() bool
-		HaveMostPeers(link.Conditions) bool
+		GetOutsideRates() map[string]float64
+		ListQueueShares() []float64
 		PaceLinks(now time.Time)
 		CountSubscribers() (heardCount, silentCount int)
 	}
@@ -61,8 +62,10 @@ type Options struct {
 	Self      topology.Node
 	Admission *admission.Controller
 	Limiter   *budget.Limiter
-	Clock     *auth.TicketClock
-	Logger    *slog.Logger
+	// ViewerLimiter is the child of Limiter that paces the viewers. Only a central relay needs it.
+	ViewerLimiter *budget.Limiter
+	Clock         *auth.TicketClock
+	Logger        *slog.Logger
 }
 
 // Core is one relay's control state. ApplyDirectory and Tick must be called from one goroutine; the rest is safe from

@@ -9,7 +9,6 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/budget"
-	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/relay/gateway/forwarding"
@@ -55,6 +54,8 @@ type (
 func (e testEdge) UpgradeViewers()  { e.upgradeCount++ }
 func (e testEdge) RefreshSessions() { e.refreshCount++ }
 
+func (testEdge) DisplaceViewers(float64) {}
+
 // testClient follows a handoff at once.
 type testClient struct {
 	relay *testRelay
@@ -82,7 +83,8 @@ func (testParent) GetRatesByStream() map[string]float64              { return ma
 func (testParent) IsLateAtMostPeers() bool                           { return false }
 func (testParent) CountSubscribers() (int, int)                      { return 0, 0 }
 func (testParent) PaceLinks(time.Time)                               {}
-func (testParent) HaveMostPeers(link.Conditions) bool                { return false }
+func (testParent) GetOutsideRates() map[string]float64               { return nil }
+func (testParent) ListQueueShares() []float64                        { return nil }
 func (testGateway) JudgeInput(time.Time) bool                        { return false }
 func (testUpstream) Observe(upstream.Observations)                   {}
 func (testUpstream) SetView(*topology.View)                          {}

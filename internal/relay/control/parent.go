@@ -3,7 +3,6 @@ package control
 import (
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/relay/ledger"
@@ -32,11 +31,7 @@ func (c *Core) observeUpstream(now time.Time) {
 	if observed.AreSubscribersSilent {
 		c.Parent.PaceLinks(now)
 	}
-	for _, condition := range [...]link.Conditions{link.ConditionUnsteady, link.ConditionShortage} {
-		if c.Parent.HaveMostPeers(condition) {
-			observed.Subscribers |= condition
-		}
-	}
+	c.observeSiteLink(now, observed.AreSubscribersSilent)
 	if c.tickCount%refreshTicks == 0 {
 		observed.ViewerCounts = c.Admission.CountViewers()
 	}

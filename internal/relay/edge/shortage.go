@@ -51,8 +51,26 @@ func (c *Core) DisplaceStreams(streams []string) {
 	c.postToPartitions(func(p *partition) {
 		for _, stream := range streams {
 			for _, s := range slices.Clone(p.byStream[stream]) {
-				s.connection.CloseWithRecord(s.newRecord(auth.TicketResume, s.connection.GetRendition()))
+				s.displace()
 			}
 		}
 	})
+}
+
+// DisplaceViewers closes viewers whose entries add up to rate. They resume at a relay that has capacity, and are
+// otherwise queued.
+func (c *Core) DisplaceViewers(rate float64) {
+	c.runOnPartitions(func(p *partition) {
+		for _, s := range slices.Backward(slices.Clone(p.sessions)) {
+			if rate <= 0 {
+				return
+			}
+			rate -= s.entry.Rate
+			s.displace()
+		}
+	})
+}
+
+func (s *Session) displace() {
+	s.connection.CloseWithRecord(s.newRecord(auth.TicketResume, s.connection.GetRendition()))
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -26,8 +25,6 @@ const (
 type Observations struct {
 	// ViewerCounts has this relay's own viewers by stream, or is nil if they have not been counted again.
 	ViewerCounts map[string]int
-	// Subscribers has the conditions that most subscribing relays report.
-	Subscribers link.Conditions
 	// AreSubscribersSilent: most subscribing relays, and several, are not heard. SubscriberCount are heard.
 	AreSubscribersSilent bool
 	SubscriberCount      int

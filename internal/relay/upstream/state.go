@@ -22,10 +22,6 @@ type state struct {
 	exhaustedParents  fullParents
 	isFaultShared     bool // see Router.isFaultShared
 
-	// isBehindShortage: most subscribers are short, so this relay's viewers would take what those lack.
-	isBehindShortage bool
-	// areSubscribersUnsteady: the link from here to most subscribers queues or was cut.
-	areSubscribersUnsteady bool
 	// isSiteIngestLate: most parents, which are the preferred gateways too, report link.ConditionIngestLate.
 	isSiteIngestLate bool
 	// isReconnecting: routes may still lack their source, and then continue at the live edge.
@@ -43,20 +39,18 @@ type state struct {
 func (r *Router) publishState(now time.Time) {
 	r.cutOff.update(&r.observed, now)
 	next := state{
-		isReconnecting:         max(now.Sub(r.recovery.isolatedAt), now.Sub(r.recovery.cutAt)) < reconnectTime,
-		isCutOff:               r.cutOff.isActive,
-		isCutEnding:            r.cutOff.isEnding(),
-		isIsolated:             true,
-		fullParents:            r.listFullParents(func(source *Source) bool { return source.isFull }),
-		exhaustedParents:       r.listFullParents(func(source *Source) bool { return source.isExhausted }),
-		isFaultShared:          r.witnesses.isFaultShared,
-		isCongested:            r.recovery.isCongested,
-		isBehindShortage:       r.observed.Subscribers&link.ConditionShortage != 0,
-		areSubscribersUnsteady: r.observed.Subscribers&link.ConditionUnsteady != 0,
-		acceptsStreams:         r.acceptsStreams(now),
-		isLinkFull:             r.recovery.isCongested || r.recovery.lacksCapacity(now),
-		lostStreams:            r.lostStreams,
-		shedStreams:            r.shedStreams,
+		isReconnecting:   max(now.Sub(r.recovery.isolatedAt), now.Sub(r.recovery.cutAt)) < reconnectTime,
+		isCutOff:         r.cutOff.isActive,
+		isCutEnding:      r.cutOff.isEnding(),
+		isIsolated:       true,
+		fullParents:      r.listFullParents(func(source *Source) bool { return source.isFull }),
+		exhaustedParents: r.listFullParents(func(source *Source) bool { return source.isExhausted }),
+		isFaultShared:    r.witnesses.isFaultShared,
+		isCongested:      r.recovery.isCongested,
+		acceptsStreams:   r.acceptsStreams(now),
+		isLinkFull:       r.recovery.isCongested || r.recovery.lacksCapacity(now),
+		lostStreams:      r.lostStreams,
+		shedStreams:      r.shedStreams,
 	}
 	for shard, nodes := range r.origins {
 		if !slices.ContainsFunc(nodes[:], r.isNodeReachable) {
@@ -122,12 +116,12 @@ func (r *Router) IsLost(stream string) bool {
 // AcceptsResume reports whether an admitted viewer may come here. With isMove it can also stay at its own relay,
 // so this one must be known to do no worse.
 func (r *Router) AcceptsResume(isMove bool) bool {
-	return !r.state.Load().areSubscribersUnsteady && (!isMove || r.IsSteady() && !r.refusesAfterCut())
+	return !isMove || r.IsSteady() && !r.refusesAfterCut()
 }
 
 // DeclinesMoves reports whether this relay should advertise no capacity for moves. It counts as no viewer's request.
 func (r *Router) DeclinesMoves() bool {
-	return !r.AcceptsResume(false) || !r.IsSteady() || r.state.Load().isCutEnding
+	return !r.IsSteady() || r.state.Load().isCutEnding
 }
 
 // IsSteady reports whether this relay is without link.ConditionUnsteady.
@@ -146,8 +140,7 @@ func (r *Router) MustQueue(stream string, isNewcomer bool) bool {
 	if _, isShed := slices.BinarySearch(current.shedStreams, stream); isShed {
 		return true
 	}
-	isLate := current.isReconnecting || current.areSubscribersUnsteady
-	if current.isBehindShortage || isNewcomer && (isLate || r.refusesAfterCut()) {
+	if isNewcomer && (current.isReconnecting || r.refusesAfterCut()) {
 		return true
 	}
 	acceptsStream := current.acceptsStreams && !(isNewcomer && current.isLinkFull)

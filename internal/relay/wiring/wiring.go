@@ -89,8 +89,13 @@ func New(o Options) *Relay {
 	seeds := rand.NewPCG(o.Seed, 0)
 	r := &Relay{options: o, Limiter: budget.NewLimiter(o.Self.EgressRate * ledger.PaceShare)}
 	r.Admission = admission.NewController(o.Self, o.Settings, seeds.Uint64())
+	viewerLimiter := r.Limiter
+	if o.Self.Tier == topology.TierCentral {
+		viewerLimiter = r.Limiter.NewChild()
+	}
 	r.Control = control.NewCore(o.Now(), control.Options{
 		Self: o.Self, Admission: r.Admission, Limiter: r.Limiter, Clock: &o.Keys.TicketClock, Logger: o.Logger,
+		ViewerLimiter: viewerLimiter,
 	})
 	// The router calls back only about streams, and it has none before the first request.
 	r.Upstream = o.StartUpstream(upstream.Options{
@@ -108,7 +113,7 @@ func New(o Options) *Relay {
 		GetEntryURL:   r.Admission.GetEntryURL,
 		HandleTimeout: func(stream string) { r.Control.HandleBroadcasterTimeout(o.Now(), stream) },
 	})
-	r.Engine = o.StartEngine(r.Limiter)
+	r.Engine = o.StartEngine(viewerLimiter)
 	audiences := overflow.NewTable(overflow.Options{
 		Keys: o.Keys, Streams: r.Upstream.Table, GetView: o.Directory.GetView, GetLoads: o.Directory.GetLoads,
 	})
@@ -170,6 +175,6 @@ func (r *Relay) GetParentLinkOptions() link.Options {
 	return link.Options{
 		Keys: r.options.Keys, NodeID: r.options.Self.ID, Limiter: r.Limiter,
 		GetStatus: r.Upstream.GetUnreachableShards, GetConditions: r.Upstream.GetConditions,
-		Timeout: timing.SubscriberTimeout,
+		Timeout: timing.SubscriberTimeout, HeartbeatInterval: timing.ParentHeartbeatInterval,
 	}
 }

@@ -51,6 +51,9 @@ func PrintStatus(output io.Writer, status admin.Status) {
 		summary.addRow("On the CDN", fmt.Sprintf("about %d viewers", status.CDNViewerCount))
 	}
 	summary.addRow("Demand", formatRate(status.Demand))
+	if status.SiteLink != nil {
+		summary.addRow("Site link", formatSiteLink(status.SiteLink))
+	}
 	if autoscaler := status.Autoscaler; autoscaler == nil {
 		summary.addRow("Autoscaler", "off")
 	} else {
@@ -69,6 +72,19 @@ func PrintStatus(output io.Writer, status admin.Status) {
 			formatShare(tier.Reserved, tier.Limit), formatSeconds(tier.DeliveryDelaySeconds), tier.AckBacklog)
 	}
 	tiers.Flush()
+}
+
+func formatSiteLink(link *admin.SiteLink) string {
+	text := formatRate(link.Estimate)
+	if link.IsLowerBound {
+		text = "at least " + text
+	}
+	text += fmt.Sprintf("; copies %s, viewers %s", formatRate(link.Copies), formatRate(link.Viewers))
+	if link.Blocked != "" {
+		blocked := strings.ReplaceAll(link.Blocked, "_", " ")
+		text += fmt.Sprintf("; full for %s, %d queued", blocked, link.WaitingViewerCount)
+	}
+	return text
 }
 
 // printProblems prints each kind's effect and runbook entry once, under its first few problems.

@@ -1,0 +1,41 @@
+package live
+
+import (
+	"github.com/vokalo-live/vokalo/internal/link"
+	"github.com/vokalo-live/vokalo/internal/timing"
+	"github.com/vokalo-live/vokalo/internal/topology"
+)
+
+// isOutsideSite reports whether a central relay reaches p over the site's link.
+func (p *Peer) isOutsideSite() bool { return p.tier != topology.TierCentral }
+
+// GetOutsideRates returns the promised rate of each stream that has subscribers outside the site.
+func (s *Server) GetOutsideRates() map[string]float64 {
+	s.table.mutex.Lock()
+	defer s.table.mutex.Unlock()
+	rates := map[string]float64{}
+	for name, stream := range s.table.streams {
+		if rate := stream.outsideRate.Load(); rate > 0 {
+			rates[name] = float64(rate)
+		}
+	}
+	return rates
+}
+
+// ListQueueShares returns link.PeerState.QueueShare of the subscribers outside the site that are heard, in any order.
+func (s *Server) ListQueueShares() (shares []float64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for peer := range s.peers {
+		if len(peer.subscribers) == 0 || !peer.isOutsideSite() {
+			continue
+		}
+		if state := peer.link.GetPeerState(); state.HasQueueShare && state.Silence < maxSubscriberSilence {
+			shares = append(shares, state.QueueShare)
+		}
+	}
+	return shares
+}
+
+// maxSubscriberSilence allows for the interval of a subscriber's heartbeats.
+const maxSubscriberSilence = timing.LeaseRenewalInterval + link.StalenessLimit

@@ -1,0 +1,131 @@
+package sitelink
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/topology"
+)
+
+const (
+	// After maxHintAge a relay goes by its own measurements.
+	maxHintAge = 1500 * time.Millisecond
+	// backlogTime is how long after a cut the link may be sending its backlog.
+	backlogTime = 12 * time.Second
+	// One segment of a stream with largeStreamShare of the site's use occupies a full link for a measurable time.
+	largeStreamShare = 0.02
+	// minPacingFactor times their reserved rate lets the viewers above a relay's share catch up.
+	minPacingFactor = 1.1
+)
+
+// Share is one central relay's part of the budget.
+type Share struct {
+	Estimator
+	// Weight is the relay's fraction of the central relays' links.
+	Weight float64
+
+	budget Budget
+	own    topology.SiteLinkUse
+	cutAt  time.Time
+
+	hint      topology.SiteLinkHint
+	hintAt    time.Time
+	ownAtHint topology.SiteLinkUse
+}
+
+// NewShare returns a share that has no limit before the first Observe.
+func NewShare(config Config) *Share {
+	return &Share{Estimator: Estimator{Config: config}, Weight: 1, budget: NewUnlimitedBudget()}
+}
+
+// SetHint records the directory's sums, unless it has none.
+func (s *Share) SetHint(receivedAt time.Time, hint topology.SiteLinkHint) {
+	if hint.RelayCount > 0 {
+		s.hint, s.hintAt, s.ownAtHint = hint, receivedAt, s.own
+	}
+}
+
+// Evidence is what one central relay sends over the link, and hears of it.
+type Evidence struct {
+	CopyRates, ViewerRates map[string]float64 // by stream
+	// QueueShares has the share of the time in which each subscriber outside the site has seen a queue.
+	QueueShares []float64
+	// IsCut says that most of the subscribers are silent.
+	IsCut bool
+}
+
+// Observe renews the budget. It sorts evidence.QueueShares.
+func (s *Share) Observe(now time.Time, evidence *Evidence) {
+	if evidence.IsCut {
+		s.cutAt = now
+	}
+	s.own = s.sumEvidence(evidence)
+	s.budget = s.Estimator.Observe(now, s.estimateSiteUse(now), now.Sub(s.cutAt) < backlogTime)
+}
+
+// sumEvidence adds integers, so that the order of a map does not decide the result.
+func (s *Share) sumEvidence(evidence *Evidence) (use topology.SiteLinkUse) {
+	use.QueueShare, use.IsMeasured = selectQueueShare(evidence.QueueShares)
+	rates := map[string]int64{}
+	for stream, rate := range evidence.CopyRates {
+		use.CopyRate += int64(rate)
+		rates[stream] += int64(rate)
+	}
+	for stream, rate := range evidence.ViewerRates {
+		use.ViewerRate += int64(rate)
+		rates[stream] += int64(rate)
+	}
+	siteRate := max(s.hint.CopyRate+s.hint.ViewerRate, use.CopyRate+use.ViewerRate)
+	for stream, rate := range rates {
+		if cmp.Or(cmp.Compare(rate, use.BurstRate), cmp.Compare(stream, use.BurstStream)) > 0 {
+			use.BurstRate, use.BurstStream = rate, stream
+		}
+		if float64(rate) >= largeStreamShare*float64(siteRate) {
+			use.LargeRate += rate
+		}
+	}
+	return use
+}
+
+// estimateSiteUse returns the latest hint. Without a recent one, the other relays are assumed to have gained or lost
+// viewers as this one has. Copies are uneven, and move between relays, so they stay as hinted.
+func (s *Share) estimateSiteUse(now time.Time) topology.SiteLinkUse {
+	use := s.hint.SiteLinkUse
+	if now.Sub(s.hintAt) < maxHintAge {
+		return use
+	}
+	if s.hint.RelayCount == 0 {
+		use.CopyRate = int64(float64(s.own.CopyRate) / s.Weight)
+	}
+	addedRate := int64(float64(s.own.ViewerRate-s.ownAtHint.ViewerRate) / s.Weight)
+	addedBurstRate := int64(float64(s.own.BurstRate-s.ownAtHint.BurstRate) / s.Weight)
+	use.ViewerRate = max(use.ViewerRate+addedRate, s.own.ViewerRate)
+	use.BurstRate = max(use.BurstRate+min(addedBurstRate, addedRate), s.own.BurstRate)
+	use.LargeRate = min(use.LargeRate, use.CopyRate+use.ViewerRate)
+	if s.own.IsMeasured {
+		use.QueueShare, use.IsMeasured = s.own.QueueShare, true
+	}
+	return use
+}
+
+// GetBudget returns the whole site's budget.
+func (s *Share) GetBudget() Budget { return s.budget }
+
+// GetOwnUse returns the use of the latest Observe.
+func (s *Share) GetOwnUse() topology.SiteLinkUse { return s.own }
+
+// GetViewerLimit returns the rate up to which this relay may reserve for viewers of purpose. It may be +Inf.
+func (s *Share) GetViewerLimit(purpose Purpose) float64 {
+	return s.Weight * s.budget.ViewerLimits[purpose]
+}
+
+// GetPacingRate returns the rate at which this relay may write to its viewers. It is +Inf unless the link's rate is
+// declared: the estimate depends on their bursts.
+func (s *Share) GetPacingRate() float64 {
+	if s.DeclaredRate == 0 {
+		return math.Inf(1)
+	}
+	minRate := max(minPacingFactor*float64(s.own.ViewerRate), minBurstShare*s.RelayRate)
+	return max(s.GetViewerLimit(PurposeLastResort), minRate)
+}

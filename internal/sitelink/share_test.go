@@ -1,0 +1,63 @@
+package sitelink
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/topology"
+)
+
+func TestQueueShareIgnoresAMinorityOfSlowSubscribers(t *testing.T) {
+	if share, isMeasured := selectQueueShare([]float64{1, 0.2, 1, 0.1, 0.2, 1, 0.2, 1}); share != 0.2 || !isMeasured {
+		t.Errorf("share = %v and isMeasured = %v, expected 0.2 and true", share, isMeasured)
+	}
+	if _, isMeasured := selectQueueShare([]float64{1}); isMeasured {
+		t.Error("isMeasured = true with one subscriber, expected false")
+	}
+}
+
+func TestSumReportsCountsARelayOfThePreviousRelease(t *testing.T) {
+	newReport := func(burstStream string, burstRate int64, queueShare float64) *topology.Report {
+		return &topology.Report{SiteLink: &topology.SiteLinkReport{Estimate: 1000, SiteLinkUse: topology.SiteLinkUse{
+			CopyRate: 100, ViewerRate: 10, BurstStream: burstStream, BurstRate: burstRate,
+			QueueShare: queueShare, IsMeasured: true,
+		}}}
+	}
+	hint := SumReports([]*topology.Report{
+		newReport("sale", 50, 0.3), newReport("other", 80, 1), newReport("sale", 40, 0.2), {ParentRate: 7, ViewerRate: 3},
+	})
+	expected := topology.SiteLinkHint{RelayCount: 4, SiteLinkUse: topology.SiteLinkUse{
+		CopyRate: 307, ViewerRate: 33, BurstStream: "sale", BurstRate: 90, QueueShare: 0.3, IsMeasured: true,
+	}}
+	if hint != expected {
+		t.Errorf("hint = %+v, expected %+v", hint, expected)
+	}
+}
+
+func TestShareOutlastsTheDirectoryAndStillFollowsTheLink(t *testing.T) {
+	share, now := NewShare(Config{RelayRate: relayRate}), time.Unix(1000, 0)
+	share.Weight = 0.25
+	hint := topology.SiteLinkHint{RelayCount: 4, SiteLinkUse: topology.SiteLinkUse{
+		CopyRate: 1000, ViewerRate: 400, BurstRate: 600, QueueShare: 0.5, IsMeasured: true,
+	}}
+	run := func(duration time.Duration, hint topology.SiteLinkHint, queueShare float64) float64 {
+		for end := now.Add(duration); now.Before(end); now = now.Add(tickInterval) {
+			share.SetHint(now, hint)
+			share.Observe(now, &Evidence{
+				CopyRates: map[string]float64{"tail": 90}, ViewerRates: map[string]float64{"sale": 100},
+				QueueShares: []float64{queueShare, queueShare},
+			})
+		}
+		return share.GetViewerLimit(PurposeNewcomer)
+	}
+	hinted := run(10*time.Second, hint, 0.5)
+	// A new leader's first replies have no hint either.
+	if limit := run(time.Minute, topology.SiteLinkHint{}, 0.5); math.Abs(limit-hinted) > 0.01*hinted {
+		t.Errorf("limit = %.1f without the directory, expected %.1f as before", limit, hinted)
+	}
+	if limit := run(2*time.Second, topology.SiteLinkHint{}, 1); limit >= 100 || !share.GetBudget().IsSaturated {
+		t.Errorf("limit = %.1f and budget = %+v, expected under the viewers' 100 and a saturated link",
+			limit, share.GetBudget())
+	}
+}
