@@ -202,6 +202,7 @@ func (b *broadcaster) stop() {
 func (b *broadcaster) Open(exchange *publishing.Connection) {
 	c := &broadcasterConnection{broadcaster: b, exchange: exchange}
 	c.socket, exchange.Handle = b.requestIngest(exchange.Relay, exchange.Target, &exchange.Request, c), c
+	b.measureConnect(c.socket, func(connectTime time.Duration) { exchange.ConnectTime = connectTime })
 }
 
 func (b *broadcaster) Close(exchange *publishing.Connection) {

@@ -49,6 +49,16 @@ func (c *client) applyPath(classIndex int) {
 	}
 }
 
+// measureConnect calls report with the duration of a new socket's TCP handshake, if the scenario has paths and the
+// peer is reachable.
+func (c *client) measureConnect(socket *model.Socket, report func(time.Duration)) {
+	host, peer := c.process.Host, socket.GetPeerHost()
+	if c.sim.scenario.Paths != nil && host.CanReach(peer) && peer.CanReach(host) {
+		roundTrip := 2 * host.GetDelay(peer)
+		c.process.After(roundTrip, func() { report(roundTrip) })
+	}
+}
+
 // limitRate returns the lower of rate and the path's, where 0 is unlimited.
 func (c *client) limitRate(rate float64) float64 {
 	return min(cmp.Or(rate, c.pathRate), cmp.Or(c.pathRate, rate))

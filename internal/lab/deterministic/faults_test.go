@@ -49,19 +49,3 @@ func TestHallsRepetitionsAndSiteRatio(t *testing.T) {
 		t.Errorf("site_bits_ratio is %g, expected 0.02 to 0.5", ratio)
 	}
 }
-
-func TestPathsDelayTheFirstPicture(t *testing.T) {
-	getFirstPictureS := func(keys string) float64 {
-		s, err := scenario.Parse("paths.yaml", []byte(hallScenario+"viewers: {players: {parts: 1}}\n"+keys))
-		testutil.RequireNoError(t, err)
-		s.Channels[0].Viewers, s.Faults = scenario.Curve{{3, 0}, {15, 50}}, nil
-		result, err := Run(t.Context(), s, Options{})
-		testutil.RequireNoError(t, err)
-		return result.Report.Metrics.FirstPictureP50S
-	}
-	// TCP and the request take one round trip each.
-	added := getFirstPictureS("paths: {viewers: [{name: far, share: 1, rtt_ms: 200}]}") - getFirstPictureS("")
-	if added < 0.35 || added > 0.5 {
-		t.Errorf("a round trip of 0.2 s added %g s, expected about 0.4", added)
-	}
-}

@@ -105,6 +105,7 @@ func (v *viewer) startSession() {
 		config.RetryInterval = scenario.Seconds(s.Viewers.IgnoreHint.RetryS)
 	}
 	v.agent = &useragent.Agent{Environment: v, UsesTLS: s.Topology.TLS != nil, OffersHTTP2: s.UsesHTTP2()}
+	v.agent.Adaptation = v.NewAdaptation(session)
 	v.player, v.process.AfterEvent = v.newPlayer(config), v.finishEvent
 	v.timer = v.process.NewTimer(func() { v.player.Advance(sim.Now()) })
 	v.scheduleBehavior()

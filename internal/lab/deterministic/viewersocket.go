@@ -44,6 +44,7 @@ func (v *viewer) Dial(connection *useragent.Connection) useragent.Socket {
 	opened := &viewerSocket{viewer: v, connection: connection}
 	opened.socket = v.connectViewer(connection.Relay, v.agent.OffersHTTP2, opened)
 	v.sockets = append(v.sockets, opened)
+	v.measureConnect(opened.socket, func(time.Duration) { connection.HandleConnect(v.sim.Now()) })
 	return opened
 }
 

@@ -31,8 +31,10 @@ type download struct {
 	uri string
 	// offset is the position of its first byte in the segment.
 	offset, size int
-	// receivedAt is the time of its last byte.
-	receivedAt time.Duration
+	// receivedAt is the time of its last byte so far.
+	requestedAt, firstByteAt, receivedAt time.Duration
+	// isHinted is true for a part that was requested before a playlist listed it.
+	isHinted bool
 }
 
 type requestKind uint8

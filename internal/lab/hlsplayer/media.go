@@ -94,8 +94,10 @@ func (p *Player) fetchNext(now time.Duration) {
 			return
 		case listed == nil && (isReceived || uri == "" || uri == p.refusedHint):
 			return
+		case p.switchLevel(now):
+			return
 		default:
-			p.requestMedia(now, uri, kind)
+			p.requestMedia(now, download{uri: uri, requestedAt: now, isHinted: listed == nil}, kind)
 			return
 		}
 	}
@@ -106,6 +108,11 @@ func (p *Player) fetchNext(now time.Duration) {
 func (p *Player) playReceived(listed *listedSegment, uri string, kind requestKind) {
 	if uri != "" {
 		p.size, p.receivedAt = p.received.offset+p.received.size, p.received.receivedAt
+		duration := listed.duration
+		if kind == kindPart {
+			duration = listed.parts[p.next.partIndex].end - listed.parts[p.next.partIndex].start
+		}
+		p.measureLoad(p.received, kind, duration)
 		p.received = download{}
 	}
 	isFirstPiece := p.next.partIndex == 0
@@ -134,10 +141,12 @@ func (p *Player) playReceived(listed *listedSegment, uri string, kind requestKin
 func (p *Player) passSegment() {
 	p.next = position{number: p.next.number + 1}
 	p.size = 0
+	p.followPartPolicy()
 	p.reportDependencies()
 }
 
-func (p *Player) requestMedia(now time.Duration, uri string, kind requestKind) {
+func (p *Player) requestMedia(now time.Duration, media download, kind requestKind) {
+	uri := media.uri
 	address, err := p.playlistURL.Parse(uri)
 	if err != nil {
 		p.end(err.Error())
@@ -146,7 +155,6 @@ func (p *Player) requestMedia(now time.Duration, uri string, kind requestKind) {
 	if _, isOwn := parseSequence(uri); isOwn && p.isAdmitted {
 		p.setSegmentRelay(p.getRelayOf(uri))
 	}
-	media := download{uri: uri}
 	if kind == kindPart {
 		media.offset = p.size
 	}

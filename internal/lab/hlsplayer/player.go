@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strconv"
 	"time"
+
+	"github.com/vokalo-live/vokalo/internal/lab/adaptation"
 )
 
 const (
@@ -34,6 +36,11 @@ type Config struct {
 	UseSteering bool
 	// IgnorePreloadHints makes a Low-Latency player request a part only once it is listed, as hls.js does.
 	IgnorePreloadHints bool
+	// MayGiveUpParts makes a Low-Latency player take whole segments while its parts load too slowly.
+	MayGiveUpParts bool
+	// OnLevelChange, if set, makes the player choose among the listed bandwidths by its measured throughput.
+	// It receives the index of each new choice, counted from the lowest.
+	OnLevelChange func(index int)
 	// RetryInterval, if positive, replaces every retry hint.
 	RetryInterval time.Duration
 	// Decoder is required, and may be shared.
@@ -65,6 +72,7 @@ type Player struct {
 	reloadAt    time.Duration
 	isAdmitted  bool
 	progress
+	path pathState
 	// segmentRelay is "" before the admission, and after an error.
 	segmentRelay string
 	dependencies []string
@@ -72,10 +80,14 @@ type Player struct {
 
 // New returns a player that makes its first request in the first Advance.
 func New(config Config, driver Driver, observer Observer) *Player {
-	return &Player{
+	player := &Player{
 		config: config, driver: driver, observer: observer, nextSteeringAt: never,
 		playlist: &mediaPlaylist{}, progress: progress{next: position{number: -1}},
 	}
+	if config.OnLevelChange != nil {
+		player.path.stepDown = adaptation.NewStepDownPolicy()
+	}
+	return player
 }
 
 // GetRelay returns the base URL of the relay of the segments, or "".
@@ -223,7 +235,9 @@ func (p *Player) HandleResponse(now time.Duration, request *Request, response Re
 
 // HandleBody passes on bytes of a 200 response. It does not retain data.
 func (p *Player) HandleBody(now time.Duration, request *Request, data []byte, isLast bool) {
+	isTooSlow := false
 	if request.isForMedia() {
+		isTooSlow = p.measureRead(now, request, len(data))
 		p.receiveMedia(now, &request.media, data)
 	} else {
 		request.body = append(request.body, data...)
@@ -234,6 +248,9 @@ func (p *Player) HandleBody(now time.Duration, request *Request, data []byte, is
 		if err := p.completeRequest(now, request); err != nil {
 			p.handleError(now, request, Response{})
 		}
+		p.startDueRequests(now)
+	} else if isTooSlow && p.closeRequest(request) {
+		p.switchLevel(now)
 		p.startDueRequests(now)
 	}
 }
@@ -272,6 +289,7 @@ func (p *Player) handleMultivariant(now time.Duration, base *url.URL, text strin
 		return err
 	}
 	p.variants, p.variantIndex, p.ticket, p.failures = playlist.variants, 0, "", failureRound{}
+	p.setLevels()
 	if p.config.UseSteering && playlist.steeringURL != nil {
 		p.variantIndex = max(0, slices.IndexFunc(p.variants, func(v variant) bool { return v.pathway == playlist.initialPathway }))
 		p.steeringURL, p.nextSteeringAt = playlist.steeringURL, now
@@ -283,6 +301,9 @@ func (p *Player) handleMedia(now time.Duration, request *Request) error {
 	playlist, err := p.config.Decoder.decodeMedia(request)
 	if err != nil {
 		return err
+	}
+	if p.path.ignoresParts {
+		playlist = playlist.removeParts()
 	}
 	if p.next.number < 0 && len(playlist.segments) > 0 {
 		p.next.number = playlist.findStart()

@@ -14,16 +14,24 @@ import (
 // defaultPathway is the PATHWAY-ID of a variant that states none.
 const defaultPathway = "."
 
-// variant is one EXT-X-STREAM-INF.
+// level is one EXT-X-STREAM-INF.
+type level struct {
+	url       *url.URL
+	stableID  string
+	bandwidth int
+}
+
+// variant is one of the redundant sources of a stream, at its selected level.
 type variant struct {
-	url               *url.URL
-	pathway, stableID string
-	bandwidth         int
+	level
+	pathway string
+	// levels is in ascending order of bandwidth.
+	levels []level
 	// penalizedUntil is when steering may select the variant again after an error.
 	penalizedUntil time.Duration
 }
 
-// multivariantPlaylist holds the variants of the highest bandwidth, which are redundant, in their order.
+// multivariantPlaylist holds the variants that have the highest bandwidth, at that level and in their order.
 type multivariantPlaylist struct {
 	variants []variant
 	// steeringURL is nil without EXT-X-CONTENT-STEERING.
@@ -151,20 +159,37 @@ func visitLines(text string, visit func(tag, value string) error) error {
 	return nil
 }
 
+// addLevel adds a level to the first variant of pathway that has none of its bandwidth.
+func (m *multivariantPlaylist) addLevel(pathway string, added level) {
+	hasBandwidth := func(listed level) bool { return listed.bandwidth == added.bandwidth }
+	index := slices.IndexFunc(m.variants, func(v variant) bool {
+		return v.pathway == pathway && !slices.ContainsFunc(v.levels, hasBandwidth)
+	})
+	if index < 0 {
+		index, m.variants = len(m.variants), append(m.variants, variant{pathway: pathway})
+	}
+	v := &m.variants[index]
+	v.levels = append(v.levels, added)
+	slices.SortFunc(v.levels, func(a, b level) int { return cmp.Compare(a.bandwidth, b.bandwidth) })
+	v.level = v.levels[len(v.levels)-1]
+}
+
 func parseMultivariant(base *url.URL, text string) (playlist multivariantPlaylist, err error) {
-	var next variant
-	highestBandwidth := 0
+	var next level
+	pathway, highestBandwidth := "", 0
 	err = visitLines(text, func(tag, value string) (err error) {
 		switch tag {
 		case "#EXT-X-CONTENT-STEERING":
 			playlist.initialPathway = findAttribute(value, "PATHWAY-ID")
 			playlist.steeringURL, err = base.Parse(findAttribute(value, "SERVER-URI"))
 		case "#EXT-X-STREAM-INF":
-			next = variant{pathway: cmp.Or(findAttribute(value, "PATHWAY-ID"), defaultPathway), stableID: findAttribute(value, "STABLE-VARIANT-ID")}
+			pathway = cmp.Or(findAttribute(value, "PATHWAY-ID"), defaultPathway)
+			next = level{stableID: findAttribute(value, "STABLE-VARIANT-ID")}
 			next.bandwidth, err = strconv.Atoi(findAttribute(value, "BANDWIDTH"))
 		case "":
 			next.url, err = base.Parse(value)
-			playlist.variants, highestBandwidth = append(playlist.variants, next), max(highestBandwidth, next.bandwidth)
+			playlist.addLevel(pathway, next)
+			highestBandwidth = max(highestBandwidth, next.bandwidth)
 		}
 		return err
 	})

@@ -18,14 +18,34 @@ type steeringManifest struct {
 	ReloadURI string   `json:"RELOAD-URI"`
 	Priority  []string `json:"PATHWAY-PRIORITY"`
 	Clones    []struct {
-		BaseID      string `json:"BASE-ID"`
-		ID          string `json:"ID"`
-		Replacement struct {
-			Host           string            `json:"HOST"`
-			Parameters     map[string]string `json:"PARAMS"`
-			PerVariantURIs map[string]string `json:"PER-VARIANT-URIS"`
-		} `json:"URI-REPLACEMENT"`
+		BaseID      string         `json:"BASE-ID"`
+		ID          string         `json:"ID"`
+		Replacement uriReplacement `json:"URI-REPLACEMENT"`
 	} `json:"PATHWAY-CLONES"`
+}
+
+// uriReplacement derives the URLs of a cloned pathway from those of its base.
+type uriReplacement struct {
+	Host           string            `json:"HOST"`
+	Parameters     map[string]string `json:"PARAMS"`
+	PerVariantURIs map[string]string `json:"PER-VARIANT-URIS"`
+}
+
+func (r *uriReplacement) replaceURL(base level) *url.URL {
+	address := *base.url
+	if replaced, err := url.Parse(r.PerVariantURIs[base.stableID]); err == nil && replaced.IsAbs() {
+		address = *replaced
+	} else if strings.Contains(r.Host, ":") {
+		address.Host = r.Host
+	} else if r.Host != "" {
+		address.Host = net.JoinHostPort(r.Host, address.Port())
+	}
+	query := address.Query()
+	for name, value := range r.Parameters {
+		query.Set(name, value)
+	}
+	address.RawQuery = query.Encode()
+	return &address
 }
 
 // addClones returns variants with one more for each clone whose pathway is new.
@@ -39,20 +59,11 @@ func (m *steeringManifest) addClones(variants []variant) []variant {
 			continue
 		}
 		added := variants[baseIndex]
-		address := *added.url
-		if replaced, err := url.Parse(clone.Replacement.PerVariantURIs[added.stableID]); err == nil && replaced.IsAbs() {
-			address = *replaced
-		} else if host := clone.Replacement.Host; strings.Contains(host, ":") {
-			address.Host = host
-		} else if host != "" {
-			address.Host = net.JoinHostPort(host, address.Port())
+		added.pathway, added.levels = clone.ID, slices.Clone(added.levels)
+		for index, base := range added.levels {
+			added.levels[index].url = clone.Replacement.replaceURL(base)
 		}
-		query := address.Query()
-		for name, value := range clone.Replacement.Parameters {
-			query.Set(name, value)
-		}
-		address.RawQuery = query.Encode()
-		added.url, added.pathway = &address, clone.ID
+		added.selectLevel(added.bandwidth)
 		variants = append(variants, added)
 	}
 	return variants

@@ -10,6 +10,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/lab/scenario"
 	"github.com/vokalo-live/vokalo/internal/lab/scenario/demand"
 	"github.com/vokalo-live/vokalo/internal/lab/synthetic"
+	"github.com/vokalo-live/vokalo/internal/lab/useragent"
 	"github.com/vokalo-live/vokalo/internal/lab/verify"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
@@ -51,6 +52,15 @@ func DescribeSession(plan *demand.Plan, session demand.Viewer) verify.ViewerInfo
 		Region: int(session.Region), Rendition: int(session.Rendition), Class: int(session.Class),
 		PathClass: int(session.PathClass), BroadcasterPathClass: broadcaster.PathClass,
 	}
+}
+
+// NewAdaptation returns how the player of session reacts to its path. v.Record must be set.
+func (v *Viewer) NewAdaptation(session demand.Viewer) useragent.Adaptation {
+	adaptation := useragent.Adaptation{MeasuresPath: v.Scenario.Paths != nil}
+	if v.Scenario.MayChooseRendition(int(session.PathClass), session.Player, session.AcceptLower) {
+		adaptation.OnChoice = func(rendition int) { v.Record.RecordChoice(v.Environment.GetNow(), rendition) }
+	}
+	return adaptation
 }
 
 // OnAccept implements playback.Observer.

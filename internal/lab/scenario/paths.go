@@ -56,8 +56,12 @@ func (c PathClass) GetOneWayDelays() (minimum, jitter time.Duration) {
 	return Milliseconds((c.RoundTripMs - c.JitterMs) / 2), Milliseconds(c.JitterMs)
 }
 
-// IsConstrained reports whether the path has loss or a rate. Only then may its clients choose a lower rendition.
-func (c PathClass) IsConstrained() bool { return c.LossPercent > 0 || c.Mbps > 0 }
+// MayChooseRendition reports whether a viewer in the path class with the given index may lower its own rendition.
+// That needs a path with loss or a rate.
+func (s *Scenario) MayChooseRendition(classIndex int, player Player, acceptsLower bool) bool {
+	class := s.GetPathClass(TierViewer, classIndex)
+	return (class.LossPercent > 0 || class.Mbps > 0) && (acceptsLower || player.IsHLS())
+}
 
 // ListPathClasses returns the classes of tier, which is TierViewer or TierBroadcaster.
 func (s *Scenario) ListPathClasses(tier Tier) []PathClass {

@@ -62,6 +62,7 @@ type Agent struct {
 	Environment Environment
 	// UsesTLS makes every connection wait for Connection.HandleHandshake. OffersHTTP2 needs it.
 	UsesTLS, OffersHTTP2 bool
+	Adaptation           Adaptation
 
 	connections []*Connection
 	isStopped   bool
@@ -92,10 +93,13 @@ type Connection struct {
 	socket   Socket
 	protocol protocol
 	isClosed bool
+	dialedAt time.Duration
+	// connectTime, if set, receives the duration of the TCP handshake.
+	connectTime *time.Duration
 }
 
 func (a *Agent) connect(relay string) *Connection {
-	c := &Connection{Relay: relay, agent: a}
+	c := &Connection{Relay: relay, agent: a, dialedAt: a.Environment.GetNow()}
 	if a.UsesTLS {
 		c.protocol = &handshakeProtocol{connection: c}
 	} else {
@@ -119,6 +123,13 @@ func (c *Connection) IsStreaming() bool { return c.protocol.isStreaming() }
 
 // HasRequest reports whether an exchange is using the connection.
 func (c *Connection) HasRequest() bool { return c.protocol.hasRequest() }
+
+// HandleConnect reports that TCP is established. Only a driver for Adaptation.MeasuresPath has to call it.
+func (c *Connection) HandleConnect(now time.Duration) {
+	if c.connectTime != nil {
+		*c.connectTime = now - c.dialedAt
+	}
+}
 
 // HandleHandshake reports that TLS is established, and which version of HTTP the relay has selected.
 func (c *Connection) HandleHandshake(now time.Duration, isHTTP2 bool) {

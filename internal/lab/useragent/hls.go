@@ -15,6 +15,7 @@ type hlsPlayer struct {
 // NewHLSPlayer returns a stock HLS player, which makes its first request in the first Advance.
 func (a *Agent) NewHLSPlayer(config hlsplayer.Config, observer hlsplayer.Observer) Player {
 	player := &hlsPlayer{agent: a}
+	config.MayGiveUpParts, config.OnLevelChange = a.Adaptation.MeasuresPath, a.Adaptation.OnChoice
 	player.Player = hlsplayer.New(config, player, observer)
 	return player
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/clientcore/playback"
+	"github.com/vokalo-live/vokalo/internal/lab/adaptation"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -12,6 +13,8 @@ import (
 type nativePlayer struct {
 	*playback.Machine
 	agent *Agent
+	// chooser is nil unless the player may change its rendition.
+	chooser *renditionChooser
 }
 
 // NativeObserver receives all events of a native player.
@@ -23,6 +26,13 @@ type NativeObserver interface {
 // NewNativePlayer returns a player of the viewer protocol, which makes its first request in the first Advance.
 func (a *Agent) NewNativePlayer(config playback.Config, observer NativeObserver) Player {
 	player := &nativePlayer{agent: a}
+	if name := config.Request.Rendition; a.Adaptation.OnChoice != nil {
+		player.chooser = &renditionChooser{
+			NativeObserver: observer, player: player, policy: adaptation.NewStepDownPolicy(),
+			preferredName: name, requestedName: name,
+		}
+		observer = player.chooser
+	}
 	player.Machine = playback.NewMachine(config, player, idleCloser{observer, a})
 	return player
 }
@@ -40,7 +50,7 @@ func (c idleCloser) OnAccept(relay string, session *wire.Session) {
 
 // nativeRequest is the Handle of a playback.Connection.
 type nativeRequest struct {
-	machine    *playback.Machine
+	player     *nativePlayer
 	connection *playback.Connection
 	exchange   *exchange
 	// heldFailure is a failure that happened during a handoff, and matters only if that is declined.
@@ -50,9 +60,12 @@ type nativeRequest struct {
 
 // Open implements playback.Driver.
 func (p *nativePlayer) Open(connection *playback.Connection) {
-	request := &nativeRequest{machine: p.Machine, connection: connection}
+	request := &nativeRequest{player: p, connection: connection}
 	connection.Handle = request
 	request.exchange = p.agent.startExchange(connection.Relay, connection.Target, request)
+	if p.agent.Adaptation.MeasuresPath {
+		request.exchange.connection.connectTime = &connection.ConnectTime
+	}
 }
 
 // Close implements playback.Driver.
@@ -75,13 +88,15 @@ func (p *nativePlayer) SetReading(connection *playback.Connection, isReading boo
 }
 
 func (r *nativeRequest) handleResponse(now time.Duration, head *response) {
-	r.machine.HandleResponse(now, r.connection, head.Response)
+	r.player.HandleResponse(now, r.connection, head.Response)
 }
 
 func (r *nativeRequest) handleBody(now time.Duration, data []byte, isLast bool) {
-	r.machine.HandleData(now, r.connection, data)
+	r.player.HandleData(now, r.connection, data)
 	if isLast {
 		r.handleFailure(now, io.EOF)
+	} else if r.player.chooser != nil {
+		r.player.chooser.applyChoice(now)
 	}
 }
 
@@ -90,5 +105,5 @@ func (r *nativeRequest) handleFailure(now time.Duration, err error) {
 		r.heldFailure = err
 		return
 	}
-	r.machine.HandleFailure(now, r.connection, err)
+	r.player.HandleFailure(now, r.connection, err)
 }

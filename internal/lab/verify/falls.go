@@ -29,6 +29,26 @@ type renditionState struct {
 	resumedAt                                  time.Duration
 	acceptedRendition, remainingResumeSegments int
 	falls                                      []fall
+	// chosen is the rendition that the viewer has last chosen for itself, if hasChosen. It may fall that far.
+	chosen    int
+	hasChosen bool
+}
+
+// RecordChoice records that the viewer has chosen rendition for its path, and has discarded any incomplete segment.
+// A native viewer has also left its connection. It has no effect on a viewer that the scenario allows no choice.
+func (v *Viewer) RecordChoice(now time.Duration, rendition int) {
+	if !v.lockIfRunning() {
+		return
+	}
+	defer v.unlock()
+	if !v.shard.recorder.scenario.MayChooseRendition(v.paths.Viewer, v.history.Player, v.acceptsLower) {
+		return
+	}
+	v.shard.tally.Counters.RenditionChoices++
+	v.rendition.chosen, v.rendition.hasChosen, v.parts.count = rendition, true, 0
+	if !v.history.Player.IsHLS() {
+		v.detach(now, false)
+	}
 }
 
 // recordAcceptedRendition must precede the accept's entry in the history.
@@ -50,7 +70,8 @@ func (v *Viewer) checkRendition(now time.Duration, segment Segment) {
 	state := &v.rendition
 	isResume := state.remainingResumeSegments > 0 && segment.Rendition >= state.acceptedRendition
 	state.remainingResumeSegments = max(0, state.remainingResumeSegments-1)
-	if segment.Rendition < state.floor {
+	isChosen := state.hasChosen && segment.Rendition >= state.chosen
+	if segment.Rendition < state.floor && !isChosen {
 		entry := fall{state.resumedAt, segment.Sequence, state.floor, segment.Rendition}
 		if isResume && v.acceptsLower && v.shard.recorder.hasMayLower {
 			state.falls = append(state.falls, entry)

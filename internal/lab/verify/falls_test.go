@@ -1,6 +1,10 @@
 package verify
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/vokalo-live/vokalo/internal/lab/scenario"
+)
 
 // watchWithFall runs the healthy viewer, which gets rendition 0 from firstLowIndex on. It resumes at edge-1 just
 // before, unless acceptedRendition is negative.
@@ -84,4 +88,32 @@ func TestMaxMissedCoversOnlyTheFirstRepetition(t *testing.T) {
 		{"first time on the viewer", fault, missNear(0, true), nil},
 		{"second time on the viewer", fault, missNear(1, true), counts{MissedSegment: 1}},
 	})
+}
+
+func TestOnlyAFallThatTheViewerChoseIsAllowed(t *testing.T) {
+	lossy := ViewerInfo{PathClass: 1, AcceptLower: true}
+	for name, test := range map[string]struct {
+		info     ViewerInfo
+		choices  []int
+		expected int64
+	}{
+		"chosen":                       {lossy, []int{0}, 0},
+		"chosen by an HLS player":      {ViewerInfo{PathClass: 1, Player: scenario.PlayerHLSPlain}, []int{0}, 0},
+		"not chosen":                   {lossy, nil, 1},
+		"below the latest choice":      {lossy, []int{0, 1}, 1},
+		"path without loss or rate":    {ViewerInfo{AcceptLower: true}, []int{0}, 1},
+		"viewer that accepts no lower": {ViewerInfo{PathClass: 1}, []int{0}, 1},
+	} {
+		f := newFixture(t, pathKeys)
+		f.watchWithEdit(test.info, 1, func(v *Viewer) {
+			for _, rendition := range test.choices {
+				v.RecordChoice(toDuration(20.5), rendition)
+			}
+			v.RecordAccept(toDuration(20.6), "edge-0", 0)
+			deliverLowSegments(v, 20, 20)
+		})
+		if count := f.judgeRun().Violations[ForcedDowngrade]; count != test.expected {
+			t.Errorf("%s: got %d forced_downgrade, expected %d", name, count, test.expected)
+		}
+	}
 }

@@ -52,6 +52,8 @@ type Counters struct {
 	Handoffs         int64 `json:"handoffs"`
 	HandoffsDeclined int64 `json:"handoffs_declined"`
 	ConnectionsLost  int64 `json:"connections_lost"`
+	// RenditionChoices counts the times that a viewer changed its own rendition.
+	RenditionChoices int64 `json:"rendition_choices"`
 	// UnansweredJoins counts the connections that a relay closed before the TLS handshake.
 	UnansweredJoins int64 `json:"unanswered_joins"`
 	// EarlyHandoffs and NativeViewersAdmitted are the terms of early_handoff_share.
@@ -69,6 +71,7 @@ func (c *Counters) merge(other Counters) {
 	c.Handoffs += other.Handoffs
 	c.HandoffsDeclined += other.HandoffsDeclined
 	c.ConnectionsLost += other.ConnectionsLost
+	c.RenditionChoices += other.RenditionChoices
 	c.UnansweredJoins += other.UnansweredJoins
 	c.EarlyHandoffs += other.EarlyHandoffs
 	c.NativeViewersAdmitted += other.NativeViewersAdmitted

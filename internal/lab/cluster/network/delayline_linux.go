@@ -166,7 +166,7 @@ func (l *DelayLine) getNow() time.Duration { return time.Since(l.start) }
 func (l *DelayLine) serveQueue(descriptor int, queue *delayQueue) {
 	// The thread stays locked, so that its priority ends with the goroutine.
 	runtime.LockOSThread()
-	unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), delayThreadNice) // needs CAP_SYS_NICE; LateCount tells the effect
+	unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), delayThreadNice) // fails without CAP_SYS_NICE
 	startCPUTime := getThreadCPUTime()
 	buffer := make([]byte, virtioHeaderSize+1<<16)
 	writeFrame := func(frame []byte) time.Duration {

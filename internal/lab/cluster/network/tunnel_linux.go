@@ -30,7 +30,8 @@ func openTunnel(name string, extraFlags uint16) (descriptor int, err error) {
 // transferFrame makes the call unix.SYS_READ or unix.SYS_WRITE on a queue, without telling Go's scheduler.
 // It returns the frame's size, or 0 after an error, such as that of an empty queue.
 func transferFrame(call uintptr, descriptor int, frame []byte) int {
-	size, _, errno := unix.RawSyscall(call, uintptr(descriptor), uintptr(unsafe.Pointer(&frame[0])), uintptr(len(frame)))
+	data := unsafe.Pointer(&frame[0])
+	size, _, errno := unix.RawSyscall(call, uintptr(descriptor), uintptr(data), uintptr(len(frame)))
 	if errno != 0 {
 		return 0
 	}

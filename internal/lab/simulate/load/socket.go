@@ -28,7 +28,7 @@ type socket struct {
 	unsent   []byte
 	interest readiness.Interest
 	// isHeld is true during a handoff.
-	isHeld, isDropping, isClosed bool
+	isHeld, isDropping, isConnected, isClosed bool
 }
 
 func isTLS(relayURL string) bool { return strings.HasPrefix(relayURL, "https://") }
@@ -181,6 +181,10 @@ func (s *socket) flush() error {
 		count, err := rawio.Write(s.descriptor, s.unsent)
 		if err != nil && !isTransient(err) {
 			return err
+		}
+		if count > 0 && !s.isConnected {
+			s.isConnected = true
+			s.connection.HandleConnect(s.viewer.now)
 		}
 		if s.unsent = s.unsent[max(0, count):]; len(s.unsent) == 0 {
 			s.unsent = nil

@@ -171,6 +171,7 @@ func (v *viewer) startSession(now time.Duration) {
 		config.RetryInterval = scenario.Seconds(w.scenario.Viewers.IgnoreHint.RetryS)
 	}
 	v.agent = &useragent.Agent{Environment: v, UsesTLS: v.tlsConfig != nil, OffersHTTP2: w.scenario.UsesHTTP2()}
+	v.agent.Adaptation = v.recording.NewAdaptation(session)
 	if session.Player.IsHLS() {
 		hlsConfig, err := recording.NewHLSConfig(config, session.Player, &v.loop.playlistDecoder)
 		w.recordError(err)

@@ -1,0 +1,87 @@
+package adaptation
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+)
+
+func TestConstantsEqualThoseOfTheBrowserPlayer(t *testing.T) {
+	for file, constants := range map[string]map[string]float64{
+		"stepdown.js": {
+			"FIRST_HOLD_SECONDS": firstHoldSeconds, "MAX_HOLD_SECONDS": maxHoldSeconds,
+			"MAX_DEFICIT_SECONDS": MaxDeficitSeconds, "MAX_WAIT_SECONDS": maxWaitSeconds,
+			"DEFICIT_DECAY": deficitDecay, "USABLE_SHARE": usableRateShare,
+			"BITRATE_WINDOW_SECONDS": bitrateWindowSeconds, "DECLARED_WEIGHT_SECONDS": declaredWeightSeconds,
+		},
+		"hlslibrary.js": {"MAX_PART_DEFICIT_SECONDS": MaxPartDeficitSeconds},
+		"hlsparts.js": {
+			"USABLE_SHARE": usableTimeShare, "MAX_DEFICIT": maxLoadDeficit,
+			"MIN_FAST_SEGMENT_COUNT": minFastSegmentCount, "MAX_FAST_SEGMENT_TIME": maxFastSegmentTime,
+			"MAX_FAST_ROUND_TRIP": maxFastRoundTrip,
+		},
+	} {
+		source, err := os.ReadFile("../../../web/player/" + file)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for name, value := range constants {
+			declaration := fmt.Sprintf("const %s = %g;", name, value)
+			if !strings.Contains(string(source), declaration) {
+				t.Errorf("%s lacks %q", file, declaration)
+			}
+		}
+	}
+}
+
+var bitrates = []float64{400e3, 1200e3, 2560e3}
+
+// playSegments reads segmentCount segments of the chosen rendition at linkBitrate, and returns the last choice.
+func playSegments(policy *StepDownPolicy, segmentCount int, linkBitrate float64) int {
+	const readCount = 10
+	for range segmentCount {
+		bitrate := bitrates[policy.ChooseIndex(bitrates)]
+		for range readCount {
+			policy.RecordRead(int(bitrate/8/readCount), bitrate/linkBitrate/readCount, bitrate, MaxDeficitSeconds)
+		}
+		policy.RecordMedia(int(bitrate/8), 1)
+	}
+	return policy.ChooseIndex(bitrates)
+}
+
+func TestStepDownFollowsTheLink(t *testing.T) {
+	policy := NewStepDownPolicy()
+	for _, step := range []struct {
+		segmentCount int
+		linkBitrate  float64
+		expected     int
+	}{{60, 3e6, 2}, {3, 2e6, 1}, {20, 20e6, 1}, {15, 20e6, 2}, {1, 1e6, 0}, {50, 20e6, 0}, {100, 20e6, 2}} {
+		if index := playSegments(policy, step.segmentCount, step.linkBitrate); index != step.expected {
+			t.Fatalf("%+v chose %d", step, index)
+		}
+	}
+}
+
+func TestOneLongWaitIsNoSlowLink(t *testing.T) {
+	if NewStepDownPolicy().RecordRead(1000, 3, bitrates[2], MaxDeficitSeconds) {
+		t.Error("one wait of 3 s lowered the rendition")
+	}
+}
+
+func TestPartsAreGivenUpOnALongPathAndTakenUpAgain(t *testing.T) {
+	var policy PartPolicy
+	for _, loadTime := range []float64{0.14, 0.19} {
+		for range 11 {
+			policy.RecordPart(0.2, loadTime)
+		}
+		if policy.IsSuitable() != (loadTime < 0.15) {
+			t.Fatalf("after requests of %g s, IsSuitable is %v", loadTime, policy.IsSuitable())
+		}
+	}
+	for count := 1; count <= minFastSegmentCount; count++ {
+		if policy.RecordSegment(0.1, 0.03); policy.IsSuitable() != (count == minFastSegmentCount) {
+			t.Fatalf("after %d fast segments, IsSuitable is %v", count, policy.IsSuitable())
+		}
+	}
+}
