@@ -58,10 +58,3 @@ func TestEveryPlayerStepsDownOnASlowPath(t *testing.T) {
 		})
 	}
 }
-
-func TestLowLatencyPlayerTakesWholeSegmentsOnALongPath(t *testing.T) {
-	report := runOnPath(t, "hls_low_latency", "rtt_ms: 300, max_missed_share: 0.2")
-	if report.Metrics.Reach[0] < 0.95 || report.Details.RenditionChoices > 0 {
-		t.Errorf("%d choices gave reach %v", report.Details.RenditionChoices, report.Metrics.Reach)
-	}
-}

@@ -24,8 +24,6 @@ const (
 	delayTable, siteTable = 100, 101
 	// maxReadTime keeps a burst of input from delaying the due frames.
 	maxReadTime = 2 * delayTick
-	// delayThreadNice keeps the nodes and load workers from adding to the delay.
-	delayThreadNice = -15
 	// pathCongestionControl is the default of Linux and of phones.
 	pathCongestionControl = "cubic"
 )
@@ -166,7 +164,8 @@ func (l *DelayLine) getNow() time.Duration { return time.Since(l.start) }
 func (l *DelayLine) serveQueue(descriptor int, queue *delayQueue) {
 	// The thread stays locked, so that its priority ends with the goroutine.
 	runtime.LockOSThread()
-	unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), delayThreadNice) // fails without CAP_SYS_NICE
+	// A nice value has no effect on nodes in other cgroups. This fails without CAP_SYS_NICE, which LateCount may show.
+	unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_FIFO, Priority: 1, Flags: unix.SCHED_FLAG_RESET_ON_FORK}, 0)
 	startCPUTime := getThreadCPUTime()
 	buffer := make([]byte, virtioHeaderSize+1<<16)
 	writeFrame := func(frame []byte) time.Duration {
