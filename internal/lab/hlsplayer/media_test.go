@@ -123,3 +123,21 @@ func TestLowLatencyWithoutHTTP2IsDropped(t *testing.T) {
 	d.expectEvents("accept http://a", "end")
 	d.expectRequests()
 }
+
+func TestSlowPartsAreGivenUpAtTheNextSegment(t *testing.T) {
+	for loadTime, expectedURI := range map[time.Duration]string{
+		300 * time.Millisecond: formatPartURI("http://a", 5, 0),
+		600 * time.Millisecond: fmt.Sprintf("http://a/%d.bin", firstSequence+5),
+	} {
+		d := startPlayer(t, false)
+		d.player.config.MayGiveUpParts = true
+		d.serve("http://a/index.m3u8", multivariant)
+		d.serve("http://a/high.m3u8", formatLowLatency("", 5, 1))
+		d.serve(secondPartReload, formatLowLatency("", 6, 1))
+		for partIndex := range 2 {
+			d.now += loadTime
+			d.serve(formatPartURI("http://a", 4, partIndex), "abc")
+		}
+		d.expectRequests(expectedURI, "http://a/high.m3u8?_HLS_msn=6&_HLS_part=1")
+	}
+}
