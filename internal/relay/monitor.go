@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -47,6 +48,10 @@ func (r *relay) registerMonitoring(registerer prometheus.Registerer) {
 	addGauge("limit_bytes_per_second", "Reserved egress up to which newcomers are admitted.", nil, func(report topology.Report) float64 { return report.Limit })
 	addGauge("reserve_used_bytes_per_second", "Egress of the viewers in the failover reserve.", nil, func(report topology.Report) float64 { return report.ReserveUsed })
 	addGauge("queued_bytes_per_second", "Egress that queued clients ask for.", nil, func(report topology.Report) float64 { return report.QueuedRate })
+	addGauge("health_factor", "Share of its capacity for which the relay is trusted after its faults.", nil,
+		func(report topology.Report) float64 {
+			return cmp.Or(report.Health, &topology.HealthReport{Factor: 1}).Factor
+		})
 	addGauge("viewers", "Attached viewers.", nil, func(report topology.Report) float64 { return float64(report.Viewers) })
 	addGauge("queued_viewers", "Estimated viewers in the queue.", nil, func(report topology.Report) float64 { return float64(report.QueuedViewers) })
 	addGauge("queued_broadcasters", "Estimated broadcasters in the queue.", nil, func(report topology.Report) float64 { return float64(report.QueuedBroadcasters) })
@@ -86,6 +91,7 @@ func (r *relay) listFaults(now time.Time) []topology.Fault {
 func (r *relay) makeHeartbeat(includeStreams bool) topology.Report {
 	report, now := r.GetReport(includeStreams), time.Now()
 	report.WallTime, report.Faults, report.Events = now.UnixMilli(), r.listFaults(now), r.events.TakeEvents()
+	report.Faults = append(report.Faults, r.Admission.ListHealthFaults()...)
 	r.reportLadders(&report)
 	report.RecentEnds = r.gateway.ListRecentEnds(now)
 	if includeStreams {

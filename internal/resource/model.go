@@ -232,6 +232,9 @@ func (m *Model) IsShort(load Load) bool {
 	return max(usage.CPU*usableCPUShare, usage.Memory*usableMemoryShare, usage.Descriptors*usableDescriptorShare) > 1
 }
 
+// GetNeededCores returns the cores that the process would use under load.
+func (m *Model) GetNeededCores(load Load) float64 { return m.cpu.predict(&load) }
+
 // Usage is the share of the usable amount of each resource that a load needs.
 type Usage struct{ CPU, Memory, Descriptors float64 }
 

@@ -14,6 +14,7 @@ const (
 	FaultCertificateExpiring FaultKind = "certificate_expiring"
 	FaultIsolated            FaultKind = "relay_isolated"
 	FaultUpstreamShort       FaultKind = "upstream_short"
+	FaultPenalized           FaultKind = "relay_penalized"
 	FaultLadderMissing       FaultKind = "ladder_missing"
 	FaultDiskLow             FaultKind = "disk_low"
 	FaultDiskFull            FaultKind = "disk_full"

@@ -41,6 +41,9 @@ type Report struct {
 	// ResumeCount is the number of viewers that have come from other relays, since the process started.
 	ResumeCount int `json:"failover_count,omitempty"`
 
+	Health    *HealthReport `json:"health,omitempty"` // nil without a recent fault
+	Failovers []Failovers   `json:"failovers,omitempty"`
+
 	CDN *CDNReport `json:"cdn,omitempty"` // nil for an origin, and for a relay of the previous release
 
 	SiteLink *SiteLinkReport `json:"site_link,omitempty"` // of a central relay
@@ -156,6 +159,7 @@ type Loads struct {
 	UpgradedBefore time.Time
 	CDN            CDNHint
 	SiteLink       SiteLinkHint
+	Health         HealthHint
 }
 
 // ErrRevoked reports a publish token that was issued before its stream's key was revoked.

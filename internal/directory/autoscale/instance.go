@@ -167,6 +167,8 @@ type fleet struct {
 	serving []*instance
 	// draining are in an automatic drain, with fresh reports.
 	draining []*instance
+	// faulty are active or draining, and have Relay.IsFaulty.
+	faulty []*instance
 	// booting are expected to activate; overdue are past the boot deadline.
 	booting, overdue []*instance
 }
@@ -177,6 +179,8 @@ func (p *Planner) classifyInstances(now time.Time, instances []*instance) fleet 
 	for _, i := range instances {
 		phase, age := i.getPhase(), now.Sub(i.firstSeenAt)
 		switch {
+		case (phase == Active || phase == Draining) && i.record.isFresh() && i.record.IsFaulty:
+			f.faulty = append(f.faulty, i)
 		case phase == Active && i.record.isFresh():
 			f.serving = append(f.serving, i)
 		case phase == Draining && i.record.isFresh() && (i.record.AutomaticDrain || i.pendingAction == Drain):

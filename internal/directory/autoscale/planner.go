@@ -202,6 +202,7 @@ func (p *Planner) planCapacity(now time.Time, t totals, observation Observation,
 	p.status.TargetCount = target
 	reason := fmt.Sprintf("%s is %.0f Mbit/s and owned capacity is %.0f Mbit/s, so the target is %d instances",
 		source, need*8/1e6, t.fixedCapacity*8/1e6, target)
+	p.drainFaultyInstances(now, f.faulty)
 	servingCount := len(f.serving) + p.cancelDrains(now, f.draining, target-len(f.serving), reason)
 	p.lacksInstances = servingCount < target
 	p.launchInstances(now, f, target-servingCount, reason)

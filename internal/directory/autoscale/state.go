@@ -71,6 +71,8 @@ type Relay struct {
 	LeaseExpired bool
 	// AutomaticDrain is true when State.StartDrain, not an operator, began the drain.
 	AutomaticDrain bool
+	// IsFaulty is true while its health score asks for a replacement.
+	IsFaulty bool
 	// Reported is true when this leader has a report; ReportAge is then its monotonic age.
 	Reported  bool
 	ReportAge time.Duration

@@ -74,6 +74,8 @@ var Kinds = []Kind{
 	{KindRelayDown, warning, 0, "Its capacity is lost. Its clients resume at other relays; RTMP encoders must reconnect.", "A relay is down"},
 	{string(topology.FaultIsolated), warning, 3 * time.Second, "It admits no viewer, and hands its own to other relays.", "A relay is down"},
 	{string(topology.FaultUpstreamShort), warning, 0, "Viewers of the least watched streams are queued. The most watched stay on time.", "A shared link is full"},
+	{string(topology.FaultPenalized), warning, 3 * time.Second,
+		"It gets new clients and slots only as fast as it proves itself.", "A relay is slow"},
 	{KindRelayStopped, warning, 45 * time.Second,
 		"Its capacity is lost until it is restarted or removed.", "A relay is out of service"},
 	{KindDrainWaiting, warning, 2 * time.Second,

@@ -78,6 +78,7 @@ func (t *Tracker) AnswerHeartbeat(replicated *state.State, role topology.Role, h
 				reply.LadderStreams = t.ladderStreams
 			}
 			reply.Loads = t.SampleLoads(node.Region)
+			reply.Loads.Health = t.assessment.GetHint(&node.Node)
 			reply.Loads.NextCapacityIn, reply.Loads.ClusterTime = t.nextCapacityIn, t.GetClusterTime(now)
 		}
 	}

@@ -75,6 +75,8 @@ func (t *Tracker) PlanMaintenance(replicated *state.State, now time.Duration) st
 	for group, slots := range replicated.Groups {
 		input.Groups[group] = [2]string{slots[0].Holder, slots[1].Holder}
 	}
+	t.assessHealth(nodes, now)
+	t.addPenalties(&input)
 	input.HotStreams = t.listHotStreams(replicated, largeStreams)
 	maintenance.AddedShard, maintenance.Recovery = t.findReadyShard(replicated, nodes, now), t.planRecovery(replicated, now)
 	maintenance.SavedShardVersion = t.findSavedShardVersion(replicated, nodes)

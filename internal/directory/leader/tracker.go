@@ -12,6 +12,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/directory/protocol"
 	"github.com/vokalo-live/vokalo/internal/directory/scan"
 	"github.com/vokalo-live/vokalo/internal/directory/state"
+	"github.com/vokalo-live/vokalo/internal/healthscore"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -107,6 +108,7 @@ type Tracker struct {
 	// idle and settled describe the last PlanMaintenance.
 	idle, settled  bool
 	loads          loadIndex
+	assessment     healthscore.Assessment
 	headroomClaims headroomClaims
 	rangeLimiter   rangeLimiter
 

@@ -56,7 +56,8 @@ func (p *planner) spreadGroup(group int) {
 	if p.relays[partner].Condition != Usable || p.hasMoved(group) {
 		return
 	}
-	if successor := p.findSuccessor(group, index); successor != "" && p.countInDomain(successor, partner) == 0 {
+	successor := p.findSuccessor(group, index)
+	if successor != "" && !p.relays[successor].IsPenalized && p.countInDomain(successor, partner) == 0 {
 		p.SpreadLimit--
 		p.moveSlot(group, index, successor)
 	}

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
@@ -33,7 +34,8 @@ func (p *planner) planExtraSlots(stream HotStream) {
 	for index := groupSlotCount; index < len(holders); index++ {
 		holder := holders[index]
 		// The group's slots remain, so an extra slot needs no successor before it is vacated.
-		if holder != "" && (p.relays[holder].Condition < Unconfirmed || slices.Contains(holders[:index], holder)) {
+		hasFailed := p.relays[holder].Condition < Unconfirmed || p.isEvicted(holder, true)
+		if holder != "" && (hasFailed || slices.Contains(holders[:index], holder)) {
 			holders[index] = ""
 		}
 	}
@@ -69,20 +71,21 @@ func (p *planner) planExtraSlots(stream HotStream) {
 	}
 }
 
-// findExtraHolder selects by tier, by the fewest holders in the same failure domain, and then by rendezvous hash, so
-// that different hot streams use different relays.
+// findExtraHolder selects by tier, by the fewest recent faults, by the fewest holders in the same failure domain, and
+// then by rendezvous hash, so that different hot streams use different relays.
 func (p *planner) findExtraHolder(stream HotStream, holders []string, allowCloud bool) (best Relay) {
 	salt := hashPair(stream.Name, 0)
 	compare := func(a, b Relay) int {
 		return cmp.Or(
 			cmp.Compare(a.Preference, b.Preference),
+			cmp.Compare(math.Ceil(a.FaultLevel), math.Ceil(b.FaultLevel)),
 			cmp.Compare(p.countInDomain(a.ID, holders...), p.countInDomain(b.ID, holders...)),
 			cmp.Compare(hashPair(a.ID, salt), hashPair(b.ID, salt)),
 		)
 	}
 	for _, relay := range p.Relays {
 		eligible := relay.Preference == Central || relay.Preference == Cloud && allowCloud
-		if relay.Condition != Usable || !eligible || slices.Contains(holders, relay.ID) {
+		if relay.Condition != Usable || p.isEvicted(relay.ID, true) || !eligible || slices.Contains(holders, relay.ID) {
 			continue
 		}
 		if best.ID == "" || compare(relay, best) < 0 {

@@ -46,6 +46,9 @@ type Relay struct {
 	LinkRate   float64 // positive
 	// Domain and Rack are as in topology.Node.GetFailureDomain and topology.Node.Rack.
 	Domain, Rack string
+	// A relay with IsPenalized gets a slot only if no other can take it. FaultLevel is healthscore.Score.GetLevel.
+	IsPenalized bool
+	FaultLevel  float64
 }
 
 // Input is everything that PlanMoves reads. It is not modified.
@@ -58,6 +61,8 @@ type Input struct {
 	// ExpiryLimit bounds the moves away from Expired relays, and of groups that only a less preferred tier holds.
 	// SpreadLimit bounds the moves that part two holders of one failure domain, and RebalanceLimit the optional ones.
 	ExpiryLimit, SpreadLimit, RebalanceLimit int
+	// MayEvict says that the relays without a penalty could carry all slots.
+	MayEvict bool
 	// FirstGroup is where the scan starts. Varying it keeps successive moves away from the same group.
 	FirstGroup int
 }
@@ -104,8 +109,11 @@ func PlanMoves(input Input) []Move {
 	})
 	p.visitSlots(p.replaceHolder)
 	for _, stream := range p.HotStreams {
+		p.evictHolder(stream.Group, 0)
+		p.evictHolder(stream.Group, 1)
 		p.spreadGroup(stream.Group)
 	}
+	p.visitSlots(p.evictHolder)
 	p.visitSlots(func(group, _ int) { p.spreadGroup(group) })
 	p.visitSlots(p.rebalanceSlot)
 	for _, stream := range p.HotStreams {
@@ -164,13 +172,17 @@ func (p *planner) subtractShares() {
 	}
 }
 
-// findSuccessor returns a usable pool member that is not in group, or "". It prefers one outside the failure domain of
-// the other slot's holder, and then the one furthest below its share. Ties are broken by hash, which spreads a relay's
-// partners and so its failover load.
+// findSuccessor returns a usable pool member that is not in group, or "". It prefers one without a penalty, one outside
+// the failure domain of the other slot's holder, and then the one furthest below its share. Ties are broken by hash,
+// which spreads a relay's partners and so its failover load.
 func (p *planner) findSuccessor(group, index int) (best string) {
 	partner := p.Groups[group][1-index]
 	compare := func(a, b string) int {
-		order := cmp.Or(p.countInDomain(a, partner)-p.countInDomain(b, partner), cmp.Compare(p.excess[a], p.excess[b]))
+		order := cmp.Or(
+			comparePenalties(p.relays[a], p.relays[b]),
+			cmp.Compare(p.countInDomain(a, partner), p.countInDomain(b, partner)),
+			cmp.Compare(p.excess[a], p.excess[b]),
+		)
 		if order != 0 {
 			return order
 		}
@@ -227,7 +239,8 @@ func (p *planner) rebalanceSlot(group, index int) {
 	}
 	successor := p.findSuccessor(group, index)
 	keepsSpread := p.countInDomain(successor, partner) <= p.countInDomain(holder, partner)
-	if successor != "" && (!inPool || keepsSpread && p.excess[holder]-p.excess[successor] > 1.001) {
+	isImprovement := keepsSpread && !p.relays[successor].IsPenalized && p.excess[holder]-p.excess[successor] > 1.001
+	if successor != "" && (!inPool || isImprovement) {
 		*limit--
 		p.moveSlot(group, index, successor)
 	}

@@ -122,6 +122,7 @@ type Loads struct {
 	CDN topology.CDNHint `json:"cdn,omitzero"`
 
 	SiteLink topology.SiteLinkHint `json:"site_link,omitzero"`
+	Health   topology.HealthHint   `json:"health,omitzero"`
 }
 
 // Expand returns the loads in the form that relays use.
@@ -130,6 +131,7 @@ func (l *Loads) Expand(receivedAt time.Time) *topology.Loads {
 		Relays:     make([]topology.RelayLoad, min(len(l.NodeIDs), len(l.Rates))),
 		QueuedRate: float64(l.QueuedRate), FreeCloudCount: l.FreeCloudCount, NextCapacityIn: l.NextCapacityIn, ReceivedAt: receivedAt,
 		ReserveUsed: float64(l.ReserveUsed), Refill: float64(l.Refill), CDN: l.CDN, SiteLink: l.SiteLink,
+		Health: l.Health,
 	}
 	if l.UpgradedBefore != 0 {
 		loads.UpgradedBefore = time.UnixMilli(l.UpgradedBefore)

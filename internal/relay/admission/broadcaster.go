@@ -47,6 +47,7 @@ func (c *Controller) AdmitBroadcaster(now time.Time, client Client, rate float64
 	case fits:
 		entry := c.ledger.Open(now, client.Stream, ledger.Cost{Kind: ledger.KindSeller, Rate: rate})
 		entry.Session = session
+		c.recordFailover(&client)
 		return Decision{Action: Admit, Entry: entry}
 	case !c.accepting:
 		return c.redirectOrDecline(client, maxJoinHops)

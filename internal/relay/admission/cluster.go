@@ -38,6 +38,7 @@ type peer struct {
 	hash         uint64
 	shares       ledger.Shares
 	isRegionEdge bool
+	penaltyShare float64 // 1 less its health factor, by the latest hint
 	// reserveFree is from the latest loads; hasLoad is false if they omit the peer.
 	reserveFree float64
 	hasLoad     bool
@@ -72,6 +73,8 @@ type cluster struct {
 	fallbackURLs map[string]bool // of the pool fallbacks
 	regionEdges  []*peer
 	silentIDs    []string
+	penalized    []*peer
+	withheld     pool // by topology.Penalty.WithheldRate
 
 	// See indexFallbacks.
 	fallbacks, regionFallbacks, centralFallbacks pool
@@ -160,6 +163,7 @@ func (c *Controller) SetLoads(loads *topology.Loads) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.setLoads(loads)
+	c.applyHealthHint(&loads.Health)
 }
 
 func (c *Controller) setLoads(loads *topology.Loads) {

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/healthscore"
 	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 	"github.com/vokalo-live/vokalo/internal/sitelink"
 	"github.com/vokalo-live/vokalo/internal/topology"
@@ -62,6 +63,7 @@ type Controller struct {
 	ledger    *ledger.Ledger
 	cluster   cluster
 	site      *sitelink.Share // unlimited outside the site
+	health    health
 	accepting bool
 	sealed    bool // the relay is empty, and admits nothing again
 	tickedAt  time.Time
@@ -87,11 +89,14 @@ func NewController(self topology.Node, settings Settings, seed uint64) *Controll
 	if settings.ReserveFactor == 0 {
 		settings.ReserveFactor = ledger.DefaultReserveFactor
 	}
-	return &Controller{
+	c := &Controller{
 		self: self, settings: settings, random: rand.New(rand.NewPCG(seed, 0)), ledger: ledger.New(self),
 		selfHash: topology.HashString(self.ID), audiences: audienceEstimator{sessionDuration: initialSessionDuration},
 		site: sitelink.NewShare(sitelink.Config{DeclaredRate: settings.SiteRate, RelayRate: self.EgressRate}),
 	}
+	c.health.monitor = healthscore.NewMonitor(TickInterval)
+	c.health.avoidedIDs.Store(&IDSet{})
+	return c
 }
 
 // SetAccepting opens or closes the relay. A closed relay redirects everyone.
@@ -154,6 +159,7 @@ func (c *Controller) Tick(now time.Time, evidence *ledger.Evidence) ledger.Estim
 		return estimates
 	}
 	c.tickedAt = now
+	c.observeHealth(now)
 	c.queue.advance(now, elapsed)
 	c.popularity.decay(elapsed, demandHorizon)
 	c.audiences.arrivals.decay(elapsed, c.audiences.sessionDuration)
@@ -172,6 +178,7 @@ func (c *Controller) Tick(now time.Time, evidence *ledger.Evidence) ledger.Estim
 func (c *Controller) FillReport(report *topology.Report) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	defer c.reportHealth(report)
 	viewers := c.ledger.GetViewerTotal()
 	report.Sealed = c.sealed
 	report.IsInactive = !c.accepting
@@ -202,7 +209,7 @@ func (c *Controller) FillReport(report *topology.Report) {
 	report.UpgradeFree = max(c.getFree(ledger.PriorityUpgrade), 0)
 	report.Free = c.getAdvertisedCapacity()
 	report.ReserveUsed = c.getReserveUsed()
-	if !c.ledger.IsSteady(c.tickedAt) { // the remaining fields draw moves
+	if !c.health.monitor.IsSteady(c.tickedAt) { // the remaining fields draw moves
 		return
 	}
 	report.ReserveFree = max(c.getFree(ledger.PriorityResume), 0)

@@ -49,6 +49,9 @@ func (c *Controller) Release(entry *ledger.Entry) {
 	if entry.Kind == ledger.KindViewer || entry.Kind == ledger.KindHLS {
 		c.recordDeparture(entry)
 	}
+	if entry.Kind == ledger.KindViewer || entry.Kind == ledger.KindHLS || entry.Kind == ledger.KindSeller {
+		c.health.departureCount++
+	}
 	c.ledger.Close(entry)
 }
 

@@ -11,6 +11,10 @@ const (
 	FallbackCount = 3
 	// fallbackCoverage is how many times its own link a region's reserves must hold for all first fallbacks to be in it.
 	fallbackCoverage = 1.5
+	// rankAvoided is behind every rank that failure domains give.
+	rankAvoided = 100
+	// minFallbackFactor keeps a penalized relay in the pools, for a cluster that has no other.
+	minFallbackFactor = 0.001
 )
 
 // fallbackList is the relays that one client is being given, in the order to try them.
@@ -25,6 +29,8 @@ func (l *fallbackList) rankCandidate(candidate *peer) int {
 	switch {
 	case slices.Contains(l.nodes, candidate.Node):
 		return rankIneligible
+	case candidate.isAvoided():
+		return rankAvoided
 	case len(l.nodes) > 0:
 		// An earlier fallback weighs more than self, so that the fallbacks span domains by themselves.
 		return 2*candidate.CountSharedRisks(l.nodes...) + candidate.CountSharedRisks(l.self)
@@ -72,8 +78,15 @@ func (c *Controller) PickGatewayFallbacks() []string {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	list := &fallbackList{self: &c.self}
-	rankFirst := func(candidate *peer) int { return candidate.CountSharedRisks(&c.self) }
-	c.extendFallbacks(list, &c.cluster.gateways[0], rankFirst, 1)
+	rankIndependent := func(candidate *peer) int {
+		if candidate.CountSharedRisks(&c.self) > 0 || candidate.isAvoided() {
+			return rankIneligible
+		}
+		return 0
+	}
+	c.extendFallbacks(list, &c.cluster.gateways[0], rankIndependent, 1)
+	// The hints may show no capacity in that domain just now, while the session keeps its fallbacks for minutes.
+	c.extendFallbacks(list, &c.cluster.centralFallbacks, rankIndependent, 1)
 	c.extendFallbacks(list, &c.cluster.gateways[0], list.rankCandidate, FallbackCount-1)
 	return c.completeFallbacks(list)
 }
@@ -82,7 +95,7 @@ func (c *Controller) completeFallbacks(list *fallbackList) []string {
 	k := &c.cluster
 	if c.random.Float64()*fallbackCoverage*c.self.EgressRate < k.regionFallbacks.getTotal() {
 		rankNear := func(candidate *peer) int {
-			if candidate.SharesRack(&c.self) {
+			if candidate.SharesRack(&c.self) || candidate.isAvoided() {
 				return rankIneligible
 			}
 			return 0
@@ -99,12 +112,13 @@ func (c *Controller) completeFallbacks(list *fallbackList) []string {
 
 func isCentral(node *topology.Node) bool { return node.Tier == topology.TierCentral }
 
-// indexFallbacks fills the pools of fallbacks, by the size of each peer's reserve. A viewer at a central relay loads the
-// link that the whole site shares, so those are named only if the others are too few, or in one failure domain.
+// indexFallbacks fills the pools of fallbacks, by each peer's reserve and health. A viewer at a central relay loads the
+// link that the whole site shares, so those are named only if the healthy others are too few, or in one failure domain.
 func (k *cluster) indexFallbacks() {
 	outsideCount := 0
+	hasHealthyPeer := slices.ContainsFunc(k.peers, func(p *peer) bool { return !p.isAvoided() })
 	for _, p := range k.peers {
-		if !isCentral(p.Node) {
+		if !isCentral(p.Node) && !p.isAvoided() {
 			outsideCount++
 		}
 	}
@@ -113,13 +127,15 @@ func (k *cluster) indexFallbacks() {
 	k.centralFallbacks.reset()
 	clear(k.fallbackURLs)
 	for _, p := range k.peers {
-		weight := p.EgressRate * k.reserveShare
-		if isCentral(p.Node) && outsideCount >= FallbackCount {
+		weight := p.EgressRate * k.reserveShare * max(1-p.penaltyShare, minFallbackFactor)
+		if isCentral(p.Node) {
 			k.centralFallbacks.add(p, weight)
-			continue
+			if outsideCount >= FallbackCount {
+				continue
+			}
 		}
 		k.fallbacks.add(p, weight)
-		k.fallbackURLs[p.GetResumeURL()] = true
+		k.fallbackURLs[p.GetResumeURL()] = !p.isAvoided() || !hasHealthyPeer
 		if p.isRegionEdge {
 			k.regionFallbacks.add(p, weight)
 		}

@@ -166,7 +166,7 @@ func (c *Controller) getViewerSurplus() demand {
 func (c *Controller) getSellerSurplus() demand {
 	surplus := demand{reason: wire.HandoffRebalance, isForBalance: true}
 	surplus.rate = c.ledger.GetTotal(ledger.KindSeller).Rate
-	if c.self.Tier == topology.TierCentral {
+	if c.self.Tier == topology.TierCentral && !c.health.monitor.HasRelapsed() {
 		dutyRate := c.ledger.GetReserved() - c.ledger.GetViewerTotal().Rate
 		// Sellers may stay in half of the reserve, so that the last one admitted is not moved.
 		keptShare := (c.cluster.ownShares[ledger.PrioritySeller] + c.cluster.ownShares[ledger.PriorityResume]) / 2

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/healthscore"
 	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/topology"
@@ -110,6 +111,11 @@ func TestSubscriptionsThatEndAreExpectedBack(t *testing.T) {
 }
 
 func TestRelayDeclinesMovesUntilItIsSteadyAfterAPause(t *testing.T) {
+	t.Run("short", func(t *testing.T) { checkMovesAfterPause(t, 500*time.Millisecond, timing.SteadyTime) })
+	t.Run("long", func(t *testing.T) { checkMovesAfterPause(t, 2*time.Second, healthscore.BasePenalty) })
+}
+
+func checkMovesAfterPause(t *testing.T, pause, recoveryTime time.Duration) {
 	c := newTestCluster(2, 1)
 	relay := c.relays["edge-0"]
 	checkAdmissions := func(phase string, isSteady bool) {
@@ -126,16 +132,17 @@ func TestRelayDeclinesMovesUntilItIsSteadyAfterAPause(t *testing.T) {
 			}
 		}
 	}
-	c.now = c.now.Add(2 * time.Second)
+	c.now = c.now.Add(pause + TickInterval)
 	checkAdmissions("before the first tick", false)
+	c.now = c.now.Add(-TickInterval) // which tick adds again
 	c.tick()
 	checkAdmissions("after the first tick", false)
 	var report topology.Report
 	if relay.FillReport(&report); report.ReserveFree+report.Refill+report.Spare > 0 {
 		t.Errorf("report = %+v, expected no capacity for moves", report)
 	}
-	c.runMoves(timing.SteadyTime)
-	checkAdmissions("after timing.SteadyTime", true)
+	c.runMoves(recoveryTime)
+	checkAdmissions("after recoveryTime", true)
 }
 
 func TestLostViewerTriesTheCentralTierAfterTwoHandoffs(t *testing.T) {

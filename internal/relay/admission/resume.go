@@ -40,15 +40,14 @@ func (c *Controller) admitResumingViewer(now time.Time, request *ViewerRequest) 
 	c.forecast.lastDemand += request.Rates[request.Requested] // a viewer that moves is no growth in demand
 	if !request.ReplacesSession {
 		c.resumeCount++
+		c.recordFailover(&request.Client)
 	}
 	return c.reserveViewer(now, request, rendition)
 }
 
-// acceptsResume reports whether an admitted client may come here if it fits. One that its own relay still serves gains
-// nothing at a relay that is not steady, and would be moved again.
+// acceptsResume reports whether an admitted client may come here if it fits.
 func (c *Controller) acceptsResume(now time.Time, client Client) bool {
-	isServed := client.Handoff != "" && client.Handoff != wire.HandoffUpstreamLost
-	return c.accepting && (!isServed || c.ledger.IsSteady(now))
+	return c.accepting && c.isHealthyEnough(now, &client)
 }
 
 // getResumePriority returns the priority of an admitted client of kind, which is KindViewer or KindSeller. One that can
@@ -82,6 +81,11 @@ func (c *Controller) refuseResume(now time.Time, client Client, size queueSize) 
 		return Decision{Action: Decline, RetryAfter: declineRetryAfter}
 	case c.isLastHop(client) && c.accepting && client.Handoff == "":
 		return c.enqueue(now, size, Client{})
+	}
+	if size.viewerCount > 0 && client.Handoff != wire.HandoffOverload {
+		if target := c.drawWithheldTarget(&client, size.rate); target != nil {
+			return Decision{Action: Redirect, URL: target.GetResumeURL()}
+		}
 	}
 	// The hints about the other tiers may be stale, so only a viewer's first hops avoid the central one.
 	avoidsSite := size.viewerCount > 0 && client.Hops < maxOutsideHops && !client.Pinned

@@ -9,13 +9,13 @@ import (
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
-// Tag is a hash of a relay's ID, by which a resume ticket names its issuer. It is never 0. Two relays may share one.
+// Tag is a result of topology.ComputeTag.
 type Tag uint16
 
 // TagMask covers the bits of a Tag.
-const TagMask = 1<<12 - 1
+const TagMask = topology.TagMask
 
-func computeTag(idHash uint64) Tag { return Tag(idHash%TagMask + 1) }
+func computeTag(idHash uint64) Tag { return Tag(topology.ComputeTag(idHash)) }
 
 // ComputeNodeTag returns the Tag of node.
 func ComputeNodeTag(node *topology.Node) Tag { return computeTag(topology.HashString(node.ID)) }
@@ -123,7 +123,8 @@ func (c *Controller) drawSellerTarget(reason wire.HandoffReason, rate float64) *
 		return c.drawResumeTarget(0)
 	}
 	target := central.drawWithinBudget(c.random, rate)
-	if target == nil && c.self.Tier == topology.TierCentral {
+	// Sellers that leave for a penalty alone would gain nothing outside the site.
+	if target == nil && c.self.Tier == topology.TierCentral && !c.health.monitor.HasRelapsed() {
 		return c.drawDrainTarget(rate, cloud, edge)
 	}
 	return target

@@ -9,6 +9,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/budget"
+	"github.com/vokalo-live/vokalo/internal/healthscore"
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/relay/gateway/forwarding"
@@ -30,6 +31,7 @@ var viewerCosts = []float64{viewerCost, 2 * viewerCost}
 
 // testRelay is a Core with fake duties, whose clients follow every handoff at once, and one peer.
 type testRelay struct {
+	isFaultShared bool
 	*Core
 	now      time.Time
 	peerFree float64
@@ -158,7 +160,9 @@ func (r *testRelay) tick(elapsed time.Duration, grantedCores float64) {
 		sample.WaitTime += elapsed
 	}
 	peer := topology.RelayLoad{NodeID: "peer", Free: r.peerFree, ReserveFree: r.peerFree, Refill: r.peerFree}
-	r.ApplyDirectory(r.now, r.view, &topology.Loads{ReceivedAt: r.now, Relays: []topology.RelayLoad{peer}}, true)
+	loads := &topology.Loads{ReceivedAt: r.now, Relays: []topology.RelayLoad{peer}}
+	loads.Health.IsFaultShared = r.isFaultShared
+	r.ApplyDirectory(r.now, r.view, loads, true)
 	r.Tick(r.now, &r.observed)
 }
 
@@ -187,7 +191,13 @@ func TestStarvedRelayShedsItsExcessAndOnlyToPeersWithCapacity(t *testing.T) {
 }
 
 func TestSaturationEndsByItself(t *testing.T) {
+	t.Run("of most relays", func(t *testing.T) { checkRecoveryFromSaturation(t, true, 3*time.Second) })
+	t.Run("of one relay", func(t *testing.T) { checkRecoveryFromSaturation(t, false, healthscore.BasePenalty) })
+}
+
+func checkRecoveryFromSaturation(t *testing.T, isFaultShared bool, recoveryTime time.Duration) {
 	r := newTestRelay(t, 700, 0)
+	r.isFaultShared = isFaultShared
 	before := r.GetReport(r.now, false)
 	for range 20 {
 		// Every viewer is late, as on a slow link.
@@ -202,14 +212,32 @@ func TestSaturationEndsByItself(t *testing.T) {
 		t.Fatalf("report = %+v while saturated, expected no free capacity and every viewer", report)
 	}
 	r.observed.Delivery = ledger.Delivery{}
-	r.run(3 * time.Second)
+	r.run(recoveryTime)
 	if after := r.GetReport(r.now, false); math.Abs(after.Limit-before.Limit)+math.Abs(after.Free-before.Free) > 1 {
 		t.Fatalf("report = %+v after the saturation, expected the capacity of %+v", after, before)
 	}
 }
 
-func TestPauseLowersNoCapacity(t *testing.T) {
+func TestPauseMovesNobodyAndIsFollowedByASlowStart(t *testing.T) {
 	r := newTestRelay(t, 300, 0)
+	before := r.GetReport(r.now, false)
+	r.peerFree = linkRate
+	r.tick(5*time.Second, 0)
+	for range healthscore.BasePenalty/admission.TickInterval - 1 {
+		r.tick(admission.TickInterval, r.observed.Resources.CoreLimit)
+		if report := r.GetReport(r.now, false); report.Limit >= before.Limit || report.Viewers != 300 {
+			t.Fatalf("report = %+v during the penalty, expected every viewer and a limit below %v", report, before.Limit)
+		}
+	}
+	r.run(admission.TickInterval)
+	if after := r.GetReport(r.now, false); after.Limit != before.Limit || !r.admitViewer(admission.Client{}, 0) {
+		t.Fatalf("report = %+v after the penalty, expected the limit %v and an admission", after, before.Limit)
+	}
+}
+
+func TestSharedPauseLowersNoCapacity(t *testing.T) {
+	r := newTestRelay(t, 300, 0)
+	r.isFaultShared = true
 	before := r.GetReport(r.now, false)
 	r.peerFree, r.observed.Delivery.WriteLag = linkRate, 5*time.Second
 	r.tick(5*time.Second, 0)

@@ -40,7 +40,10 @@ func (c *Core) Tick(now time.Time, observed *Observations) ledger.Estimates {
 	c.Parent.ShedIncreases(c.getIncreaseExcess)
 	estimates := c.updateEstimates(now, observed)
 	c.observeUpstream(now)
-	c.reportOverload(now, &estimates, observed)
+	// The other relays are told at once to stop, or start, sending clients here.
+	if hasNewFault := c.logNewFault(); c.updateOverload(now, &estimates, observed) || hasNewFault {
+		c.ReportNow()
+	}
 
 	c.Admission.SetSilentPeers(c.Upstream.ListUnhealthySources())
 	isLeaving := isDraining || c.state == topology.StateSealed
@@ -80,18 +83,27 @@ func (c *Core) updateEstimates(now time.Time, observed *Observations) ledger.Est
 	return estimates
 }
 
-// reportOverload tells the other relays at once to stop, or start, sending clients here.
-func (c *Core) reportOverload(now time.Time, estimates *ledger.Estimates, observed *Observations) {
+// updateOverload reports whether the relay has become overloaded, or has ceased to be.
+func (c *Core) updateOverload(now time.Time, estimates *ledger.Estimates, observed *Observations) (isChanged bool) {
 	overload := c.Admission.GetOverload()
 	if overload > 0 {
 		c.overloadedAt = now
 	}
-	if isOverloaded := now.Sub(c.overloadedAt) < overloadHoldTime; isOverloaded != c.isOverloaded {
+	isOverloaded := now.Sub(c.overloadedAt) < overloadHoldTime
+	if isChanged = isOverloaded != c.isOverloaded; isChanged {
 		c.isOverloaded = isOverloaded
 		c.Logger.Warn("overload changed", "excess_mbps", overload*8/1e6, "cores", estimates.Cores,
 			"cpu_usage", estimates.Usage.CPU, "write_lag", observed.Delivery.WriteLag)
-		c.ReportNow()
 	}
+	return isChanged
+}
+
+func (c *Core) logNewFault() (hasNewFault bool) {
+	score := c.Admission.TakeNewFault()
+	if score != nil {
+		c.Logger.Warn("relay penalized", "fault_level", score.Level, "evidence", score.Evidence)
+	}
+	return score != nil
 }
 
 // sealIfEmpty ends a drain. The directory moves the leases, which takes the subscribers away.

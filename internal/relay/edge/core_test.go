@@ -218,10 +218,15 @@ func TestOneQueueTicketHoldsOnePosition(t *testing.T) {
 		request.Ticket = ticket
 		return c.join(request)
 	}
+	advance := func(duration time.Duration) {
+		for range duration / admission.TickInterval {
+			c.now = c.now.Add(admission.TickInterval)
+			c.Admission.Tick(c.now, &c.evidence)
+		}
+	}
 	_, outcome := retry("")
 	shared := outcome.Refusal.Ticket
-	c.now = c.now.Add(20 * time.Second)
-	c.Admission.Tick(c.now, &c.evidence)
+	advance(20 * time.Second)
 	_, outcome = retry(shared)
 	renewed := outcome.Refusal.Ticket
 	if _, outcome := retry(shared); renewed == shared || outcome.Refusal.Ticket != shared {
@@ -234,8 +239,7 @@ func TestOneQueueTicketHoldsOnePosition(t *testing.T) {
 	for range 2000 {
 		c.Admission.AdmitViewer(c.now, &admission.ViewerRequest{Client: admission.Client{Stream: "star", Pinned: true, Waited: 5 * time.Second}})
 	}
-	c.now = c.now.Add(2 * time.Second)
-	c.Admission.Tick(c.now, &c.evidence)
+	advance(2 * time.Second)
 	admittedCount := 0
 	for _, ticket := range slices.Repeat([]string{shared, renewed}, 10) {
 		if v, _ := retry(ticket); v != nil {

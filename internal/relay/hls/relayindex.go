@@ -62,9 +62,10 @@ func (p *pool) draw(seed uint64, holders ...*topology.Node) (best *topology.Node
 }
 
 // relayIndex is one view's relays, arranged for choosing the holders of playlists. Its draws depend only
-// on the view and the session, so every relay gives a player the same pathways until the view changes.
+// on the view, the penalties and the session, so every relay gives a player the same pathways until those change.
 type relayIndex struct {
-	view *topology.View
+	view       *topology.View
+	avoidedIDs *admission.IDSet // these hold no new playlists
 	// Every relay, by formatNodeHash and by both of its base URLs.
 	nodesByHash, nodesByURL map[string]*topology.Node
 
@@ -73,8 +74,11 @@ type relayIndex struct {
 	regions      map[string]*pool
 }
 
-func newRelayIndex(view *topology.View) *relayIndex {
-	r := &relayIndex{view: view, nodesByHash: map[string]*topology.Node{}, nodesByURL: map[string]*topology.Node{}, regions: map[string]*pool{}}
+func newRelayIndex(view *topology.View, avoidedIDs *admission.IDSet) *relayIndex {
+	r := &relayIndex{
+		view: view, avoidedIDs: avoidedIDs, regions: map[string]*pool{},
+		nodesByHash: map[string]*topology.Node{}, nodesByURL: map[string]*topology.Node{},
+	}
 	if view == nil {
 		return r
 	}
@@ -88,6 +92,9 @@ func newRelayIndex(view *topology.View) *relayIndex {
 			continue
 		}
 		r.nodesByURL[node.PublicURL], r.nodesByURL[node.GetResumeURL()] = node, node
+		if r.isAvoided(node) {
+			continue
+		}
 		if node.Tier != topology.TierCloud {
 			r.owned.add(node)
 		}
@@ -101,9 +108,9 @@ func newRelayIndex(view *topology.View) *relayIndex {
 }
 
 func (s *Server) getRelayIndex() *relayIndex {
-	view, current := s.GetView(), s.relayIndex.Load()
-	if current == nil || current.view != view {
-		current = newRelayIndex(view)
+	view, avoidedIDs, current := s.GetView(), s.Admission.GetAvoidedIDs(), s.relayIndex.Load()
+	if current == nil || current.view != view || current.avoidedIDs != avoidedIDs {
+		current = newRelayIndex(view, avoidedIDs)
 		s.relayIndex.Store(current)
 	}
 	return current
@@ -122,6 +129,8 @@ func formatHolders(nodes []*topology.Node) string {
 	}
 	return strings.Join(hashes, holderSeparator)
 }
+
+func (r *relayIndex) isAvoided(node *topology.Node) bool { return (*r.avoidedIDs)[node.ID] }
 
 // isUsable and isDraining take a node of an earlier view.
 func (r *relayIndex) isUsable(node *topology.Node) bool {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -17,7 +18,7 @@ func TestHoldersSpanRegionsEvenly(t *testing.T) {
 			EgressRate: 1, Alive: true, State: topology.StateActive,
 		}
 	}
-	index, self, counts := newRelayIndex(view), view.Nodes["edge-00"], map[string]int{}
+	index, self, counts := newRelayIndex(view, &admission.IDSet{}), view.Nodes["edge-00"], map[string]int{}
 	for id := range uint64(sessionCount) {
 		holders := index.chooseHolders(self, claim{id: id, canFailOver: true}, "")
 		if len(holders) != holderCount || holders[1].Region == self.Region && holders[2].Region == self.Region {

@@ -77,7 +77,7 @@ func (r *relayIndex) buildManifest(
 	if current == nil {
 		currentID, current = listedIDs[0], r.nodesByHash[listedIDs[0]]
 	}
-	nodes := r.findUsable(request.holders, current)
+	nodes := slices.DeleteFunc(r.findUsable(request.holders, current), r.isAvoided)
 	if current != nil && current.IsUsable() {
 		nodes = slices.Insert(nodes, 0, current)
 	}

@@ -31,7 +31,7 @@ func (l *Ledger) getHeadroom(priority Priority, unit *resource.Load, rate float6
 	if priority == PriorityOptional && l.intake.isSaturated() {
 		count = min(count, 0) // optional work would delay handshakes
 	}
-	return count
+	return l.scaleHeadroom(priority, count, rate)
 }
 
 // GetFree returns the rate of the typical newcomers that fit at priority. Above its limit it is negative, by the rate

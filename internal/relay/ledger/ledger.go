@@ -102,6 +102,9 @@ type Total struct {
 
 // Ledger is one relay's sessions and estimates.
 type Ledger struct {
+	penaltyShare float64 // see SetHealthFactor
+	isShortOfCPU bool    // at the latest Observe
+
 	tier   topology.Tier
 	shares Shares
 

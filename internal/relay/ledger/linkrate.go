@@ -54,6 +54,7 @@ type linkEstimator struct {
 
 	accumulated              Delivery
 	ignoreUntil, congestedAt time.Time
+	cutAt                    time.Time
 	probe                    linkProbe
 	step                     float64 // of the next raise
 }
@@ -72,7 +73,7 @@ func (e *linkEstimator) observe(now time.Time, evidence *linkEvidence) float64 {
 		e.probe.startRound(now)
 	} else if keptShare := e.judgeDelivery(now, evidence); keptShare < 1 {
 		e.rate = max(keptShare*min(evidence.reserved/FillShare, e.rate), minLinkRateShare*e.configuredRate)
-		e.ignoreUntil = now.Add(timing.SteadyTime)
+		e.cutAt, e.ignoreUntil = now, now.Add(timing.SteadyTime)
 		e.probe.calibratesAt = now.Add(maxHoldTime)
 		e.step = firstStepShare * e.configuredRate
 	} else if delay, isOver := e.probe.observe(now, &evidence.Delivery, e.rate < e.configuredRate); isOver {

@@ -66,10 +66,10 @@ func (l *Ledger) Observe(now time.Time, evidence *Evidence) Estimates {
 	}
 	l.intake.observe(evidence.Resources, estimates.IntakeCores)
 
-	isShortOfCPU := condition == resource.Starved && (l.isLate || estimates.Usage.CPU > 1)
+	l.isShortOfCPU = condition == resource.Starved && (l.isLate || estimates.Usage.CPU > 1)
 	viewers := l.GetViewerTotal()
 	estimates.LinkRate = l.link.observe(now, &linkEvidence{
-		Delivery: evidence.Delivery, isIsolated: evidence.IsIsolated, isVoid: isTickLate || isShortOfCPU,
+		Delivery: evidence.Delivery, isIsolated: evidence.IsIsolated, isVoid: isTickLate || l.isShortOfCPU,
 		reserved: l.GetReserved(), viewerRate: viewers.Rate, hasFewViewers: viewers.Count < minViewerCount,
 	})
 	estimates.PacingRate = l.link.pacingRate
@@ -78,12 +78,6 @@ func (l *Ledger) Observe(now time.Time, evidence *Evidence) Estimates {
 
 func (l *Ledger) isTickLate(now time.Time) bool {
 	return !l.observedAt.IsZero() && now.Sub(l.observedAt) > TickInterval+maxTickDelay
-}
-
-// IsSteady reports whether the estimates can be relied on: within timing.SteadyTime the process has been neither paused
-// nor short of CPU, and the link rate has not been cut. A pause counts before the Observe that follows it.
-func (l *Ledger) IsSteady(now time.Time) bool {
-	return !l.isTickLate(now) && !now.Before(l.link.ignoreUntil)
 }
 
 // RecordConnection counts a viewer's new connection. isRedirected says that another relay has sent the newcomer here.

@@ -76,6 +76,7 @@ type Router struct {
 	wasTickLate  bool
 
 	recovery         recovery
+	standIns         standIns
 	witnesses        witnesses
 	observed         Observations
 	cutOff           cutOff
@@ -200,6 +201,7 @@ func (r *Router) updateSources(now time.Time) (isHealthChanged bool) {
 		}
 	}
 	r.recovery.update(r.sources, r.receivedSize.Swap(0), now)
+	r.blameLateParents(now)
 	return isHealthChanged
 }
 

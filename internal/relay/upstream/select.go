@@ -65,11 +65,15 @@ func (r *Router) selectTargets(current *route, lease live.Lease, now time.Time) 
 	}
 
 	candidates, areHallsDown := r.listSourceCandidates(current, &location, now)
+	if !hasLease {
+		candidates = append(candidates, r.listStandInCandidates(current, &location, now)...)
+	}
+	deferPenalizedCandidates(current, candidates, now)
 	// If both halls seem to be down, a handoff would not help.
 	selected.isReachable = areHallsDown || len(candidates) > 0
 	switch {
 	case len(candidates) > 0:
-		selected.isPreferred = candidates[0].slot == location.slots[0].ID && !hasLease
+		selected.isPreferred = candidates[0].source.Node.ID == location.slots[0].Holder && !hasLease
 		selected.isPartial = false
 		selected.addTarget(current, candidates, r.recovery.isLinkLimited, now)
 		if !hasLease {
@@ -136,7 +140,7 @@ func (r *Router) mayUse(current *route, candidate *Source, now time.Time) bool {
 		return false
 	case current.hasPathAt(candidate):
 		if current.isLateAt(candidate, now) {
-			candidate.troubledAt = now
+			candidate.score.RecordDisturbance(now)
 			return false
 		}
 		return true
@@ -210,7 +214,7 @@ func (selected *selection) addTarget(current *route, candidates []target, isLimi
 	inUse := 1 + slices.IndexFunc(candidates[1:], func(candidate target) bool {
 		return current.findPath(candidate) != nil
 	})
-	if inUse > 0 && (isLimited || now.Sub(best.source.troubledAt) < failbackDelay) {
+	if inUse > 0 && (isLimited || now.Sub(best.source.score.GetDisturbanceTime()) < failbackDelay) {
 		best, selected.isPreferred = candidates[inUse], false
 	}
 	selected.targets = append(selected.targets, best)

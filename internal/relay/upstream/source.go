@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/healthscore"
 	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/topology"
@@ -43,9 +44,11 @@ type Source struct {
 	isHealthy         bool   // it is connected, and lag is below link.StalenessLimit
 	unreachableShards uint64 // a healthy parent's Router.GetUnreachableShards
 
-	healthyAt, troubledAt time.Time // the latest at which it was healthy or new, and late or disconnected
-	delayedAt             time.Time // see minDelay
-	pacedAt               time.Time // the latest at which it reported link.ConditionPaced
+	// score is disturbed while the source is late or disconnected, and has a fault if the other parents are not.
+	score     healthscore.Score
+	healthyAt time.Time // the latest at which it was healthy or new
+	delayedAt time.Time // see minDelay
+	pacedAt   time.Time // the latest at which it reported link.ConditionPaced
 	// isSaturated: it is a hall that is heard, and whose own rate limit delays it. Any other relay would find it as late.
 	isSaturated bool
 	unsteadyAt  time.Time // the latest at which it reported link.ConditionUnsteady
@@ -72,7 +75,7 @@ func (r *Router) acquireSource(node *topology.Node, now time.Time) *Source {
 		r.sources = append(r.sources, source)
 		// A new link to an origin has no past, and would look punctual just after a fault of the whole site.
 		if standby := r.standby; source.isOrigin() && standby != nil && now.Sub(standby.healthyAt) < timing.SteadyTime {
-			source.troubledAt = standby.troubledAt
+			source.score.RecordDisturbance(standby.score.GetDisturbanceTime())
 		}
 	}
 	return source
@@ -125,7 +128,7 @@ func (s *Source) updateHealth(now time.Time) (isChanged bool) {
 	if isHealthy {
 		s.healthyAt, unreachableShards = now, s.peer.Status
 	} else if s.lag >= link.StalenessLimit {
-		s.troubledAt = now
+		s.score.RecordDisturbance(now)
 	}
 	if s.isHeard() && s.getDelay() >= minDelay {
 		s.delayedAt = now
@@ -164,7 +167,7 @@ func (s *Source) isQueueing() bool {
 }
 
 func (s *Source) isSteady(now time.Time) bool {
-	return s.isHealthy && now.Sub(s.troubledAt) >= timing.SteadyTime
+	return s.isHealthy && s.score.IsSteady(now)
 }
 
 // isBetterThan reports whether s has not shared the fault of late: it has been heard since that fell behind,
@@ -173,7 +176,7 @@ func (s *Source) isBetterThan(late *Source, now time.Time) bool {
 	const margin = timing.LinkHeartbeatInterval
 	// Media arrives more often than heartbeats, and so shows sooner that only late has stopped.
 	isAhead := s.lag+margin < late.lag || s.peer.Silence+margin < late.peer.Silence
-	return isAhead && (s.troubledAt.Before(late.healthyAt) || s.isSteady(now))
+	return isAhead && (s.score.GetDisturbanceTime().Before(late.healthyAt) || s.isSteady(now))
 }
 
 func (s *Source) logHealth(logger *slog.Logger, now time.Time) {
@@ -216,7 +219,7 @@ func (r *Router) setConnection(source *Source, c *Connection, now time.Time) {
 	source.connection = c
 	source.updateHealth(now)
 	if c == nil {
-		source.troubledAt = now
+		source.score.RecordDisturbance(now)
 	}
 	if source.suppliesMedia {
 		r.reconcileAllRoutes(now)

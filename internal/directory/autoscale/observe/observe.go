@@ -27,6 +27,7 @@ func BuildObservation(replicated *state.State, tracker *leader.Tracker, now time
 		}
 		if session := tracker.GetSession(node); session != nil && session.Reported {
 			relay.Reported, relay.ReportAge, relay.Load = true, now-session.HeardAt, convertReport(&session.Report)
+			relay.IsFaulty = tracker.ShouldReplace(session)
 		}
 		observation.Relays = append(observation.Relays, relay)
 	}

@@ -1,0 +1,38 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/vokalo-live/vokalo/internal/healthscore"
+)
+
+// isEvicted reports whether holder must give up a slot of a group that a hot stream uses, or of another group.
+func (p *planner) isEvicted(holder string, isHot bool) bool {
+	relay := p.relays[holder]
+	return p.MayEvict && relay.IsPenalized && (isHot || relay.FaultLevel >= healthscore.RelapseLevel)
+}
+
+// evictHolder moves a slot from a penalized relay to one of the same tier that is not.
+func (p *planner) evictHolder(group, index int) {
+	holder := p.Groups[group][index]
+	isHot := slices.ContainsFunc(p.HotStreams, func(stream HotStream) bool { return stream.Group == group })
+	if p.ExpiryLimit <= 0 || !p.isEvicted(holder, isHot) || p.hasMoved(group) {
+		return
+	}
+	successor := p.relays[p.findSuccessor(group, index)]
+	if successor.ID != "" && !successor.IsPenalized && successor.Preference <= p.relays[holder].Preference {
+		p.ExpiryLimit--
+		p.moveSlot(group, index, successor.ID)
+	}
+}
+
+// comparePenalties orders a relay without a penalty before one that has one.
+func comparePenalties(a, b Relay) int {
+	switch {
+	case a.IsPenalized == b.IsPenalized:
+		return 0
+	case b.IsPenalized:
+		return -1
+	}
+	return 1
+}

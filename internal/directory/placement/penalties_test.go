@@ -1,0 +1,40 @@
+package placement
+
+import (
+	"slices"
+	"testing"
+)
+
+func TestPenalizedHolderLosesSlotsByItsLevel(t *testing.T) {
+	for _, test := range []struct {
+		level         float64
+		mayEvict      bool
+		expectedCount int
+	}{{1, true, 127}, {2, true, 0}, {2, false, 128}} {
+		input := makeInput(Central, 100, 100, 100, 100)
+		planUntilStable(t, input)
+		group := slices.IndexFunc(input.Groups, func(holders [2]string) bool { return holders[0] == "r0" })
+		input.HotStreams = []HotStream{{Name: "star", Group: group, FanOutRate: 40}}
+		input.Relays[0].IsPenalized, input.Relays[0].FaultLevel, input.MayEvict = true, test.level, test.mayEvict
+		if count := planUntilStable(t, input)["r0"]; count != test.expectedCount {
+			t.Errorf("%+v: the penalized relay has %d slots", test, count)
+		}
+		if slices.Contains(input.HotStreams[0].Holders, "r0") {
+			t.Errorf("%+v: the penalized relay has an extra slot", test)
+		}
+		input.Relays[0].IsPenalized = false
+		if count := planUntilStable(t, input)["r0"]; count < 126 {
+			t.Errorf("%+v: the relay has %d slots after its penalty, expected about 128", test, count)
+		}
+	}
+}
+
+func TestPenalizedRelayIsTheLastSuccessor(t *testing.T) {
+	input := makeInput(Central, 1, 1, 1)
+	planUntilStable(t, input)
+	input.Relays[0].Condition = Removed
+	input.Relays[1].IsPenalized, input.Relays[1].FaultLevel, input.MayEvict = true, 3, true
+	if counts := planUntilStable(t, input); counts["r1"] != 256 || counts["r2"] != 256 {
+		t.Errorf("slot counts %v, expected two holders for every group", counts)
+	}
+}

@@ -1,0 +1,178 @@
+package admission
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/healthscore"
+	"github.com/vokalo-live/vokalo/internal/relay/ledger"
+	"github.com/vokalo-live/vokalo/internal/topology"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+const (
+	// A failover is reported for one to two times failoverPeriod.
+	failoverPeriod = 3 * time.Second
+	// maxReportedTagCount leaves out the single failovers of clients with paths that fail.
+	maxReportedTagCount = 16
+)
+
+// IDSet is an immutable set of node IDs.
+type IDSet map[string]bool
+
+// health is the relay's own score, and its evidence about the others.
+type health struct {
+	monitor        *healthscore.Monitor
+	departureCount int  // since the latest tick
+	hasNewFault    bool // see TakeNewFault
+
+	// failovers has the counts of the current and the previous failoverPeriod, by the tag of the relay that was left.
+	failovers [2]map[Tag]int
+	rotatedAt time.Time
+
+	avoidedIDs atomic.Pointer[IDSet] // see GetAvoidedIDs
+}
+
+// observeHealth follows the ledger's Observe.
+func (c *Controller) observeHealth(now time.Time) {
+	h, evidence := &c.health, c.ledger.GetHealthEvidence()
+	evidence.DepartureCount, h.departureCount = h.departureCount, 0
+	h.hasNewFault = h.monitor.Observe(now, &evidence) || h.hasNewFault
+	c.applyHealthFactor()
+	if now.Sub(h.rotatedAt) >= failoverPeriod {
+		h.failovers, h.rotatedAt = [2]map[Tag]int{{}, h.failovers[0]}, now
+	}
+}
+
+// TakeNewFault returns the relay's score if it has found a fault since the previous call, and otherwise nil.
+func (c *Controller) TakeNewFault() *topology.HealthReport {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.health.hasNewFault {
+		return nil
+	}
+	c.health.hasNewFault = false
+	return c.health.monitor.GetReport()
+}
+
+// ListHealthFaults returns topology.FaultPenalized while the relay offers less than its capacity.
+func (c *Controller) ListHealthFaults() []topology.Fault {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	factor, report := c.health.monitor.GetFactor(), c.health.monitor.GetReport()
+	if factor == 1 {
+		return nil
+	}
+	detail := fmt.Sprintf("offers %d%% of its capacity, since %s (recent faults: %.0f)",
+		int(100*factor), report.Evidence, math.Ceil(report.Level))
+	return []topology.Fault{{Kind: topology.FaultPenalized, Detail: detail}}
+}
+
+func (c *Controller) applyHealthFactor() {
+	if !isAdmissionDisabled {
+		c.ledger.SetHealthFactor(c.health.monitor.GetFactor())
+	}
+}
+
+// recordFailover counts an admitted client against the relay that it has left, unless that relay still served it.
+func (c *Controller) recordFailover(client *Client) {
+	hasLostRelay := client.Handoff == "" && !client.Displaced || client.Handoff == wire.HandoffUpstreamLost
+	isFromPeer := client.Previous != 0 && client.Previous != c.GetTag()
+	if client.Resume && hasLostRelay && isFromPeer && c.health.failovers[0] != nil {
+		c.health.failovers[0][client.Previous]++
+	}
+}
+
+func (h *health) listFailovers() (list []topology.Failovers) {
+	for _, counts := range h.failovers {
+		for tag := range counts {
+			count := h.failovers[0][tag] + h.failovers[1][tag]
+			list = append(list, topology.Failovers{Tag: uint16(tag), Count: count})
+		}
+	}
+	slices.SortFunc(list, func(a, b topology.Failovers) int { return cmp.Or(b.Count-a.Count, cmp.Compare(a.Tag, b.Tag)) })
+	list = slices.Compact(list)
+	return list[:min(len(list), maxReportedTagCount)]
+}
+
+// reportHealth completes FillReport. What a penalty withholds is not advertised as ReserveFree.
+func (c *Controller) reportHealth(report *topology.Report) {
+	report.Health, report.Failovers = c.health.monitor.GetReport(), c.health.listFailovers()
+	if c.health.monitor.GetFactor() == 1 || !c.accepting {
+		return
+	}
+	report.ReserveFree, report.ServedWait = c.ledger.ScaleFree(report.ReserveFree), 0
+	if c.health.monitor.MayExceedFactor() {
+		report.Health.WithheldRate = max(c.getFree(ledger.PriorityResume)-report.ReserveFree, 0)
+	}
+}
+
+// isHealthyEnough reports whether an admitted client gains by coming here. One that its own relay still serves gains
+// nothing at a relay that is not steady, and would be moved again.
+func (c *Controller) isHealthyEnough(now time.Time, client *Client) bool {
+	monitor := c.health.monitor
+	isWithinFactor := monitor.GetFactor() == 1 || c.ledger.ScaleFree(c.getFree(ledger.PriorityDrain)) > 0
+	switch {
+	case client.Handoff != "" && client.Handoff != wire.HandoffUpstreamLost:
+		return isWithinFactor && monitor.IsSteady(now)
+	case isWithinFactor, monitor.MayExceedFactor(), c.isLastHop(*client), client.Previous == c.GetTag():
+		return true
+	}
+	return client.Hops >= maxOutsideHops || c.cluster.resume.getTotal()+c.cluster.withheld.getTotal() == 0
+}
+
+// applyHealthHint passes hint to the relay's own score, and ranks the peers by theirs.
+func (c *Controller) applyHealthHint(hint *topology.HealthHint) {
+	k, isListed := &c.cluster, false
+	hadPenalties := len(k.penalized) > 0
+	for _, p := range k.penalized {
+		p.penaltyShare = 0
+	}
+	k.penalized = k.penalized[:0]
+	k.withheld.reset()
+	avoidedIDs := IDSet{}
+	for _, penalty := range hint.Penalties {
+		isListed = isListed || penalty.NodeID == c.self.ID
+		if p := k.peersByID[penalty.NodeID]; p != nil {
+			p.penaltyShare = 1 - float64(penalty.Percent)/100
+			k.penalized = append(k.penalized, p)
+			if !isCentral(p.Node) {
+				k.withheld.add(p, float64(penalty.WithheldRate))
+			}
+			if p.isAvoided() {
+				avoidedIDs[p.ID] = true
+			}
+		}
+	}
+	c.health.monitor.SetHint(hint, isListed)
+	c.applyHealthFactor()
+	if hadPenalties || len(k.penalized) > 0 {
+		k.indexFallbacks()
+	}
+	if !maps.Equal(avoidedIDs, *c.GetAvoidedIDs()) {
+		c.health.avoidedIDs.Store(&avoidedIDs)
+	}
+}
+
+// isAvoided reports whether p is named to a client only if there is no other.
+func (p *peer) isAvoided() bool { return 1-p.penaltyShare < healthscore.AvoidedFactor }
+
+// GetAvoidedIDs returns the other relays that a penalty keeps from redundant duties. The pointer changes only with
+// the set. It takes no lock.
+func (c *Controller) GetAvoidedIDs() *IDSet { return c.health.avoidedIDs.Load() }
+
+// drawWithheldTarget returns a penalized edge or cloud relay for an admitted viewer that has not fitted at the healthy
+// ones, or nil. It precedes the central tier, whose free capacity the parents need when one of them stalls.
+func (c *Controller) drawWithheldTarget(client *Client, rate float64) *peer {
+	k := &c.cluster
+	hasHealthyChance := client.Hops == 0 && k.outsideSite.getTotal() > rate
+	if hasHealthyChance || c.isLastHop(*client) || k.withheld.getTotal() < rate {
+		return nil
+	}
+	return k.withheld.drawOther(c.random, client.Previous)
+}
