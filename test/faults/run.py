@@ -3,15 +3,17 @@
 
 import argparse
 import concurrent.futures
+import contextlib
 import dataclasses
 import os
 import pathlib
-import queue
 import signal
 import subprocess
 import sys
 import tempfile
+import threading
 import time
+from collections.abc import Iterator
 
 CASE_DIRECTORY = pathlib.Path(__file__).resolve().parent
 PROJECT_DIRECTORY = CASE_DIRECTORY.parent.parent
@@ -21,6 +23,10 @@ TIMEOUT_SECONDS = 600
 LONG_TIMEOUT_SECONDS = 1500
 EXIT_CODE_CORRECT = 0
 EXIT_CODE_BUG = 1
+# A case uses a fifth of a core on average, so this many share one set of cores.
+CASES_PER_CORE_SET = 2
+# A script that mentions one of these runs a browser or measures the load of its cores, and gets a set to itself.
+EXCLUSIVE_MARKERS = ("harness.mjs", "browser_harness", "chromium", "sched_getaffinity", "nice")
 
 
 @dataclasses.dataclass(frozen=True)
@@ -30,6 +36,35 @@ class Result:
     duration_seconds: float
     cpu_seconds: float
     output_lines: list[str]
+
+
+class CorePool:
+    """Divides this process's cores into sets, each of which holds CASES_PER_CORE_SET cases."""
+
+    def __init__(self, set_size: int) -> None:
+        cores = [str(core) for core in sorted(os.sched_getaffinity(0))]
+        starts = range(0, max(1, len(cores) - set_size + 1), set_size)
+        self.free_counts = {",".join(cores[start : start + set_size]): CASES_PER_CORE_SET for start in starts}
+        self.capacity = sum(self.free_counts.values())
+        self.condition = threading.Condition()
+
+    @contextlib.contextmanager
+    def reserve_cores(self, slot_count: int) -> Iterator[str]:
+        with self.condition:
+            self.condition.wait_for(lambda: max(self.free_counts.values()) >= slot_count)
+            cores = max(self.free_counts, key=self.free_counts.__getitem__)
+            self.free_counts[cores] -= slot_count
+        try:
+            yield cores
+        finally:
+            with self.condition:
+                self.free_counts[cores] += slot_count
+                self.condition.notify_all()
+
+
+def count_slots(case: str) -> int:
+    source = (CASE_DIRECTORY / case.split()[0]).read_text()
+    return CASES_PER_CORE_SET if any(marker in source for marker in EXCLUSIVE_MARKERS) else 1
 
 
 def read_case_list(file_name: str) -> list[str]:
@@ -84,19 +119,12 @@ def run_case(case: str, cores: str, options: argparse.Namespace) -> Result:
 
 
 def run_cases(cases: list[str], expected_failures: list[str], options: argparse.Namespace) -> list[str]:
-    """Runs each case on cores of its own, prints its result, and returns the statuses in the order of cases."""
-    cores = [str(core) for core in sorted(os.sched_getaffinity(0))]
-    worker_count = max(1, len(cores) // options.cores)
-    free_cores: queue.Queue[str] = queue.Queue()
-    for index in range(worker_count):
-        free_cores.put(",".join(cores[index * options.cores : (index + 1) * options.cores]))
+    """Runs the cases, prints each result, and returns the statuses in the order of cases."""
+    pool = CorePool(options.cores)
 
     def run_on_free_cores(case: str) -> str:
-        case_cores = free_cores.get()
-        try:
-            result = run_case(case, case_cores, options)
-        finally:
-            free_cores.put(case_cores)
+        with pool.reserve_cores(count_slots(case)) as cores:
+            result = run_case(case, cores, options)
         status = classify_result(result.exit_code, case in expected_failures)
         line_count = {"FAIL": 30, "ERROR": 30, "XFAIL": 1}.get(status, 0)
         details = "".join(f"\n    {line[:400]}" for line in result.output_lines[-line_count:] if line_count)
@@ -104,7 +132,7 @@ def run_cases(cases: list[str], expected_failures: list[str], options: argparse.
         print(f"{status:5} {case} ({times}){details}", flush=True)
         return status
 
-    with concurrent.futures.ThreadPoolExecutor(worker_count) as executor:
+    with concurrent.futures.ThreadPoolExecutor(pool.capacity) as executor:
         return list(executor.map(run_on_free_cores, cases))
 
 
@@ -124,6 +152,7 @@ def main() -> int:
         parser.error(f"expected-failures.txt or long-cases.txt names unknown cases: {unknown_cases}")
     prefixes = tuple(options.prefixes or [""])
     cases = [case for case in all_cases if case.startswith(prefixes) and (case in long_cases) == options.long]
+    cases.sort(key=count_slots, reverse=True)
     if unused_prefixes := [prefix for prefix in prefixes if not any(case.startswith(prefix) for case in cases)]:
         parser.error(f"no case starts with {unused_prefixes}")
     if os.environ.get("CONTROL") == "1":
