@@ -1,11 +1,13 @@
 .DEFAULT_GOAL := help
-.PHONY: test-faults lint-scripts test-upgrade test-saturation audit help build release test-restart test-growth test test-race test-operations test-alerts test-audit fuzz lint test-video chaos simulate-seeds test-mutations bench-edge bench-browser bench-hls bench-cdn bench-latency bench-ingest bench-ladder bench-origin bench-storm
+.PHONY: test-short test-faults lint-scripts test-upgrade test-saturation audit help build release test-restart test-growth test test-race test-operations test-alerts test-audit fuzz lint test-video chaos simulate-seeds test-mutations bench-edge bench-browser bench-hls bench-cdn bench-latency bench-ingest bench-ladder bench-origin bench-storm
 
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null)
 SEED ?= $(shell date +%s)
 COUNT ?= 1
 FUZZ_TIME ?= 20000x
 UNIT_PACKAGES = ./client/... ./cmd/... ./internal/...
+# These simulate whole seeds, each in one goroutine, and take minutes under the race detector.
+SEED_TESTS = ^Test(SeedRepeatsExactly|SeedRunsEveryKindOfClient|KnownIssues|CrowdsDoNotOverbookTheParents)$$
 
 help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "%-16s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
@@ -19,9 +21,11 @@ release: ## Build static binaries and checksums in dist/
 test: ## Run the unit tests; needs only Go
 	go test -count 1 $(UNIT_PACKAGES)
 
-# A whole seed runs in one goroutine, and takes minutes under the detector.
+test-short: ## Run the unit tests without the whole seeds, and only where the code has changed
+	go test -skip '$(SEED_TESTS)' $(UNIT_PACKAGES)
+
 test-race: ## Run the unit tests under the race detector
-	go test -count 1 -race -p 8 -parallel 8 -timeout 15m -skip '^Test(SeedRepeatsExactly|SeedRunsEveryKindOfClient|KnownIssues|CrowdsDoNotOverbookTheParents)$$' $(UNIT_PACKAGES)
+	go test -count 1 -race -p 8 -parallel 8 -timeout 15m -skip '$(SEED_TESTS)' $(UNIT_PACKAGES)
 
 test-operations: ## Test commands, drains and tokens on real processes
 	go test -count 1 ./test/operations
