@@ -3,15 +3,23 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"os"
+	"runtime/debug"
+	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/time/rate"
 
 	"github.com/vokalo-live/vokalo/internal/lab/plan"
 	"github.com/vokalo-live/vokalo/internal/lab/scenario"
 	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 )
 
-const maxReserveFactor = 100
+const (
+	maxReserveFactor = 100
+	planMemoryLimit  = 1700 << 20
+	progressInterval = 5 * time.Second
+)
 
 func newPlanCommand() *cobra.Command {
 	var (
@@ -35,6 +43,13 @@ func newPlanCommand() *cobra.Command {
 				return fmt.Errorf("--reserve is %v, expected more than 0 and at most %d", options.ReserveFactor, maxReserveFactor)
 			}
 			tuneCollectorForSimulation(300)
+			if !options.Exact && os.Getenv("GOMEMLIMIT") == "" {
+				debug.SetMemoryLimit(planMemoryLimit)
+			}
+			progress := rate.Sometimes{Interval: progressInterval}
+			options.ReportProgress = func(elapsed time.Duration) {
+				progress.Do(func() { command.PrintErrf("Simulated %.0f of %.0f s\n", elapsed.Seconds(), s.DurationS) })
+			}
 			result, err := plan.Run(command.Context(), s, options)
 			if err != nil {
 				return err

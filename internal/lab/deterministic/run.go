@@ -58,7 +58,9 @@ type Conditions struct {
 
 // Options configures a run. The zero value runs the product on its defaults.
 type Options struct {
-	Conditions Conditions
+	// ReportProgress, if set, is called after each simulated second.
+	ReportProgress func(elapsed time.Duration)
+	Conditions     Conditions
 	// Trace, if set, receives the nodes' logs and the clients' events.
 	Trace io.Writer
 	// OutputDirectory, if set, keeps the records for `vokalo verify`.
@@ -154,6 +156,9 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (result *Re
 		sim.takeSample()
 		sim.measureSharedLinks()
 		sim.checkInvariants()
+		if options.ReportProgress != nil {
+			options.ReportProgress(second)
+		}
 	}
 	sim.RunUntil(s.Duration() + finalAckTimeout + time.Second)
 	result = &Result{Statistics: sim.statistics, AckCounts: sim.ackCounts}

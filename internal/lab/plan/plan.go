@@ -22,15 +22,19 @@ type Options struct {
 	ReserveFactor float64
 	// Exact simulates every client, however large the scenario.
 	Exact bool
+	// ReportProgress, if set, is called after each simulated second.
+	ReportProgress func(elapsed time.Duration)
 }
 
 // Run simulates the valid scenario s. The result depends only on s and options.
 func Run(ctx context.Context, s *scenario.Scenario, options Options) (*Result, error) {
-	w := chooseWeights(s)
 	if options.Exact {
-		w = weights{1, 1}
+		return runScaled(ctx, s, weights{1, 1}, options)
 	}
-	return runScaled(ctx, s, w, options)
+	if estimateClientWork(s) > maxClientWorkS {
+		s = simplifyTraffic(s)
+	}
+	return runScaled(ctx, s, chooseWeights(s), options)
 }
 
 // getSegmentTime returns how long the largest segment takes on the slowest edge's link.
@@ -49,6 +53,7 @@ func runScaled(ctx context.Context, s *scenario.Scenario, w weights, options Opt
 	extraQueueTime := 2 * (getSegmentTime(scaled) - getSegmentTime(s))
 	outcome, err := deterministic.Run(ctx, scaled, deterministic.Options{
 		Conditions:      deterministic.Conditions{ExtraQueueTime: max(extraQueueTime, 0)},
+		ReportProgress:  options.ReportProgress,
 		DisableForecast: options.DisableForecast, DisableCalendar: options.DisableCalendar,
 		Admission: admission.Settings{ReserveFactor: options.ReserveFactor, DisableAdmitLow: options.AdmitAsRequested},
 	})

@@ -111,11 +111,28 @@ func TestScalingDownKeepsTheTotalsPerViewer(t *testing.T) {
 			t.Errorf("total %d is %v when multiplied back, expected %v", index, actual, expected)
 		}
 	}
-	if scaled.FindPeakViewers() > maxSimulatedViewers || len(scaled.ListEdges()) > maxSimulatedEdges+len(s.Topology.Edges.PerRegion) {
+	if scaled.FindPeakViewers() > 8000 || len(scaled.ListEdges()) > maxSimulatedEdges+len(s.Topology.Edges.PerRegion) {
 		t.Errorf("weights %+v leave %v viewers and %d edges", w, scaled.FindPeakViewers(), len(scaled.ListEdges()))
 	}
 	if !reflect.DeepEqual(s, loadScenario(t, "full-scale")) {
 		t.Error("scaleDown modified its argument")
+	}
+}
+
+func TestSimplerTrafficAdmitsAsManyViewersForLessWork(t *testing.T) {
+	s := loadScenario(t, "browser-crowd")
+	simple := simplifyTraffic(s)
+	countViewers := func(s *scenario.Scenario) float64 {
+		return (s.Topology.Edges.Mbps[0] + s.Topology.Cloud.Mbps) / computeNominalViewerCost(s)
+	}
+	if actual, expected := countViewers(simple), countViewers(s); math.Abs(actual/expected-1) > 1e-9 {
+		t.Errorf("the links hold %v viewers, expected %v", actual, expected)
+	}
+	if err := simple.Validate(); err != nil || estimateClientWork(simple) > estimateClientWork(s)/4 {
+		t.Errorf("work is %v with error %v, expected a quarter of %v", estimateClientWork(simple), err, estimateClientWork(s))
+	}
+	if !reflect.DeepEqual(s, loadScenario(t, "browser-crowd")) {
+		t.Error("simplifyTraffic modified its argument")
 	}
 }
 

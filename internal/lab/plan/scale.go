@@ -7,23 +7,24 @@ import (
 	"github.com/vokalo-live/vokalo/internal/lab/scenario"
 )
 
-// A scenario whose peak audience exceeds maxSimulatedViewers is scaled down to both limits.
-// The time grows linearly with the clients and quadratically with the relays.
+// A scenario is scaled down to these limits. The time grows linearly with the clients and quadratically with the relays.
 const (
-	maxSimulatedViewers = 8_000
-	maxSimulatedEdges   = 60
+	maxSimulatedEdges = 36
+	// maxClientWorkS bounds estimateClientWork, unless that leaves an edge fewer than minViewersPerEdge at the peak.
+	// Below that, the streams' copies and the heartbeats, which do not shrink, take too much of the links.
+	maxClientWorkS    = 16
+	minViewersPerEdge = 130
 )
 
 // weights are how many real clients and nodes a simulated one stands for.
 type weights struct{ client, node float64 }
 
 func chooseWeights(s *scenario.Scenario) weights {
-	peak := s.FindPeakViewers()
-	if peak <= maxSimulatedViewers {
-		return weights{1, 1}
-	}
-	node := math.Ceil(float64(len(s.ListEdges())) / maxSimulatedEdges)
-	return weights{max(node, math.Ceil(peak/maxSimulatedViewers)), node}
+	edgeCount := float64(len(s.ListEdges()))
+	node := math.Ceil(edgeCount / maxSimulatedEdges)
+	maxClient := math.Floor(s.FindPeakViewers() / (edgeCount / node) / minViewersPerEdge)
+	client := min(math.Ceil(estimateClientWork(s)/maxClientWorkS), maxClient)
+	return weights{max(node, client), node}
 }
 
 func divideCount(count int, weight float64) int { return int(math.Ceil(float64(count) / weight)) }
