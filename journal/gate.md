@@ -1,0 +1,31 @@
+# A gate that a redesign can live with
+
+**Problem.** `.ci/run` took 2,184 s on 32 cores, and twice refused a commit for a fault of a test. Two of its steps could fail by chance: random fuzzing,
+and 200 fixed seeds, of which about 1 in 300 shows a known issue. Any change of timing draws those again, so an innocent change failed with a chance of about 45%.
+
+## Seeds
+
+| Option | Result |
+| --- | --- |
+| Change the range after a failure | Hides regressions, and is a rerun until it passes |
+| List the failing seeds | The list is stale after every change of timing |
+| Allow any few misses | Would hide a new cause |
+| **Match each miss to the fault that sets off a known issue** | Chosen. At most 20 misses, no other violation, invariant or limit, and one seed in 50 |
+
+Seeds 260, 420 and 612 of 0001eadc gave the first two signatures. Their misses were due 8 to 11 s after the end of the fault's allowance, or within it, and all in the long tail.
+
+## Fault cases
+
+338 cases took 13,709 s of wall time and 3,031 s of CPU, so a case uses 0.22 of a core while it holds two. None used more than 0.81, browsers not counted.
+That run was at the lowest priority on a machine with a load average of 90, and one case failed to start.
+
+| Cases on each pair of cores | Least time on 32 cores | |
+| --- | --- | --- |
+| 1 | 857 s | Before |
+| **2, and 1 for those with a browser or that measure their cores** | About 490 s | Chosen |
+| 3 | About 360 s | Not tried: relays that use a third of shared cores begin to limit admission, which would change what the cases test |
+
+## A wrong guess
+
+`SCHED_IDLE` looked like a way to run the linters and seeds for free beside the fault cases. The kernel treats a core that runs only such tasks as idle when it places
+others, so they piled up: a load average of 91 with 47% of the cores idle, and a seed took 60 s in place of 10.
