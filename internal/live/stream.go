@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/timeline"
 	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -28,6 +29,7 @@ type Stream struct {
 	status        wire.Status
 	showEnds      []wire.ShowEnd // see ShowEndSink
 	ended         endedShow
+	timeline      timeline.Timeline
 	subscriptions []*Subscription
 	renditions    [segment.MaxRenditions]renditionState
 	idleSince     time.Time // when the last subscription closed

@@ -67,6 +67,7 @@ func (t *Table) Subscribe(name string, lease Lease, sink Sink) *Subscription {
 	stream.subscriptions = append(stream.subscriptions, subscription)
 	subscription.passShowEnds()
 	subscription.passEndedShow()
+	subscription.passTimeline(stream.timeline)
 	sink.HandleStatus(stream.status)
 	if len(stream.subscriptions) == 1 || lease.Slot != "" || lease.MayUseReserve {
 		t.onDemand(name)

@@ -42,15 +42,6 @@ type Numbers struct {
 	Discontinuity uint64
 }
 
-// GetListedNumber returns the segment's media sequence number in a live playlist.
-func (p *Payload) GetListedNumber() uint64 { return p.Numbers.Sequence + uint64(p.Pause/time.Second) }
-
-// ComputeNextSequenceNumber returns Numbers.Sequence for an input that replaces the one whose last segment is p, age
-// after the end of that segment's capture. It leaves a number for each second of filler that a playlist may have by then.
-func (p *Payload) ComputeNextSequenceNumber(age time.Duration) uint64 {
-	return p.GetListedNumber() + uint64(max(age/time.Second, 1))
-}
-
 // ComputeFirstSequenceNumber returns Numbers.Sequence for an input that connects at now, if no earlier input is known.
 // It counts seconds, as the segments of such an input about do.
 func ComputeFirstSequenceNumber(now time.Time) uint64 {

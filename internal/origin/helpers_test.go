@@ -138,7 +138,8 @@ func (h *testHall) requireSegments(stream string, epoch, count uint32) {
 
 // testLink is a gateway's or a parent's connection. It delivers decoded messages in order.
 type testLink struct {
-	held atomic.Pointer[wire.HeldParts] // the latest
+	held           atomic.Pointer[wire.HeldParts]      // the latest
+	timelineUpdate atomic.Pointer[wire.TimelineUpdate] // the latest
 	*link.Conn
 	shard      testShard
 	messages   chan any
@@ -166,6 +167,11 @@ func (s testShard) dial(address string, service link.Service) *testLink {
 			if frame.Type == wire.TypeEndResult {
 				result, _ := wire.ParseEndResult(frame)
 				l.endResults <- result
+				continue
+			}
+			if frame.Type == wire.TypeTimeline {
+				update, _ := wire.ParseTimelineUpdate(frame)
+				l.timelineUpdate.Store(&update)
 				continue
 			}
 			frame.Body = bytes.Clone(frame.Body) // the link reuses its buffer

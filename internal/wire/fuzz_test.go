@@ -36,6 +36,8 @@ func FuzzNodeMessages(f *testing.F) {
 		checkStable(t, body, ParseQuery, Query.AppendFrame)
 		checkStable(t, body, ParseMissing, Missing.AppendFrame)
 		checkStable(t, body, ParseClose, Close.AppendFrame)
+		checkStable(t, body, ParseEndResult, EndResult.AppendFrame)
+		checkStable(t, body, ParseTimelineUpdate, TimelineUpdate.AppendFrame)
 		checkStable(t, body, ParseSubscribe, Subscribe.AppendFrame)
 		checkStable(t, body, ParseRequest, Request.AppendFrame)
 		checkStable(t, body, ParseUnsubscribe, Unsubscribe.AppendFrame)

@@ -115,13 +115,10 @@ type OpenResult struct {
 	RetryAfter time.Duration
 	Limit      Limit // set with OpenFull
 	// FirstNumber, and with it FirstDiscontinuity, may be set with OpenAccepted; see IngestSession.
+	// They are for a gateway that gets no TimelineUpdate.
 	FirstNumber, FirstDiscontinuity uint64
 	// EndedEpoch may be set with OpenAccepted. It is the highest earlier epoch that is known to have ended its show.
 	EndedEpoch uint32
-	// StoredNumber, unless 0, says that FirstNumber depends on the hall's wall clock. It is the number of the stored segment
-	// that FirstNumber follows, whose capture ended at StoredEndTime by its broadcaster's clock. Release 547cd82 ignores both.
-	StoredNumber  uint64
-	StoredEndTime time.Time
 	// AcknowledgesEnd may be set with OpenAccepted: the hall sends an EndResult. Release 0001eadc does not.
 	AcknowledgesEnd bool
 }
@@ -139,10 +136,7 @@ func (m OpenResult) AppendFrame(buffer []byte) []byte {
 		e.PutUint(m.FirstDiscontinuity)
 	}
 	e.PutUint(uint64(m.EndedEpoch))
-	e.PutUint(m.StoredNumber)
-	if m.StoredNumber != 0 {
-		e.PutUint(uint64(max(m.StoredEndTime.UnixMicro(), 0)))
-	}
+	e.PutUint(0) // see ParseOpenResult
 	e.PutBool(m.AcknowledgesEnd)
 	return e.EndFrame()
 }
@@ -163,11 +157,8 @@ func ParseOpenResult(frame Frame) (OpenResult, error) {
 	if len(d.GetRest()) > 0 {
 		m.EndedEpoch = d.GetUint32()
 	}
-	if len(d.GetRest()) > 0 {
-		m.StoredNumber = d.GetUint()
-	}
-	if m.StoredNumber != 0 {
-		m.StoredEndTime = time.UnixMicro(int64(d.GetBoundedUint(math.MaxInt64)))
+	if len(d.GetRest()) > 0 && d.GetUint() != 0 { // release 0001eadc sends a stored number and its time
+		d.GetUint()
 	}
 	m.AcknowledgesEnd = len(d.GetRest()) > 0 && d.GetBool()
 	return m, d.Err()

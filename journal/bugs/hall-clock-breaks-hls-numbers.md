@@ -13,3 +13,5 @@
 **Cost:** Two optional fields in the answer to an open, which 547cd82 ignores.
 
 **Tests:** `TestFirstNumberDoesNotDependOnTheClockOfARestartedHall`, `TestOneWrongClockDoesNotChangeTheFirstNumberAfterARestartOfBothHalls`, `outages/relay-clock-breaks-hls-numbers.py`; `outages/hall-clock-breaks-hls-numbers.py`, also with `TRIGGER=relay`.
+
+**Since fixed** by [the stored timeline](../stored-timeline.md).

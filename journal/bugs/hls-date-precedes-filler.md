@@ -23,3 +23,5 @@ The encoder's relay could state the skip to every holder, as a new timeline or a
 **Cost:** None.
 
 **Tests:** `TestDateFollowsTheFillerForSkippedSegments` is an expected failure. It gives a window the segments of such a skip; the same hole with unchanged dates conforms.
+
+**Since fixed** by [the stored timeline](../stored-timeline.md).

@@ -14,3 +14,5 @@ A gateway could refuse a segment whose number is too low. That was not built: th
 A fix needs an offset for each segment that both halls agree on, beside the payload, which changes the links and the log.
 
 **Tests:** `test/faults/access/native-publisher-breaks-hls-numbers.py` is expected to fail, also with `TRIGGER=pause`.
+
+**Since fixed** by [the stored timeline](../stored-timeline.md).

@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/vokalo-live/vokalo/internal/timeline"
 )
 
 // openSegment gives the first window three parts of the next segment, and returns all of that segment.
@@ -176,12 +178,17 @@ func TestFillerAgreesAfterAMissedShortSegment(t *testing.T) {
 	}
 }
 
-func TestLeadingGapsHaveOneDiscontinuityAndShiftNoTimestamp(t *testing.T) {
+func TestLeadingGapsHaveEveryDiscontinuityAndShiftNoTimestamp(t *testing.T) {
 	const now, firstNumber = time.Hour, 100
 	for _, previousTimelineEnd := range []uint64{99, 95, 89, 85} {
 		var w Window
+		entries := timeline.Timeline{
+			{Position: timeline.Position{Number: 1, Discontinuity: 1}},
+			{Position: timeline.Position{Number: previousTimelineEnd - 1, Discontinuity: 3}},
+			{Position: timeline.Position{Number: previousTimelineEnd + 1, Discontinuity: 4}},
+		}
 		w.Insert(Item{
-			Name: Name{Sequence: 1}, Source: Numbers{firstNumber, 2}, PreviousTimelineEnd: previousTimelineEnd,
+			Name: Name{Sequence: 1}, Source: Numbers{firstNumber, 4}, Timeline: entries,
 			StartTime: time.Minute, Duration: 500 * time.Millisecond, HasPicture: true,
 		})
 		w.Advance(now, true)
@@ -190,12 +197,14 @@ func TestLeadingGapsHaveOneDiscontinuityAndShiftNoTimestamp(t *testing.T) {
 		discontinuity := items[0].Listed.Discontinuity
 		for _, item := range items[1:] {
 			discontinuity += item.discontinuityCount
-			expected := uint64(2)
-			if item.Listed.Media <= previousTimelineEnd {
+			expected := uint64(4)
+			if item.Listed.Media < previousTimelineEnd-1 {
 				expected = 1
+			} else if item.Listed.Media <= previousTimelineEnd {
+				expected = 3
 			}
 			if discontinuity != expected || item.Listed.Discontinuity != expected || item.shift != 0 {
-				t.Errorf("with PreviousTimelineEnd %d, the tags give %+v discontinuity number %d, expected %d and no shift", previousTimelineEnd, item, discontinuity, expected)
+				t.Errorf("with previousTimelineEnd %d, the tags give %+v discontinuity number %d, expected %d and no shift", previousTimelineEnd, item, discontinuity, expected)
 			}
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/timeline"
 	"github.com/vokalo-live/vokalo/internal/timing"
 )
 
@@ -19,12 +20,13 @@ type Numbers struct{ Media, Discontinuity uint64 }
 type Item struct {
 	// Name is that of a segment, or of filler that follows the segment Name.Sequence.
 	Name Name
-	// Source is what the stream states, and is equal on all relays. Source.Discontinuity also names the initialization segment.
+	// Source is what the stream's timeline states, and is equal on all relays.
+	// Source.Discontinuity also names the initialization segment.
 	Source Numbers
 	// Listed equals Source unless that would make the playlist's numbers jump or fall. Window sets it.
 	Listed Numbers
-	// PreviousTimelineEnd is the media sequence number before the latest discontinuity, or 0 if that is not known.
-	PreviousTimelineEnd uint64
+	// Timeline has the entries of its show, which give the gaps before it their discontinuity numbers.
+	Timeline timeline.Timeline
 
 	CaptureTime time.Time
 	StartTime   time.Duration // on the decode timeline, with Name.Shift

@@ -10,8 +10,8 @@ import (
 	reference "github.com/bluenviron/gohlslib/v2/pkg/playlist"
 	"pgregory.net/rapid"
 
-	"github.com/vokalo-live/vokalo/internal/media"
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/timeline"
 )
 
 const tickInterval = 250 * time.Millisecond
@@ -49,6 +49,7 @@ type broadcast struct {
 	now      time.Duration
 	windows  []*Window
 	isOpaque bool
+	entries  timeline.Timeline
 	cutOff   *Window // gets no segment
 	check    func()
 }
@@ -72,6 +73,7 @@ func (b *broadcast) send(count int, duration time.Duration, isIndependent bool) 
 	for range count {
 		b.wait(duration)
 		item := b.capture(b.now, duration, isIndependent)
+		item.Timeline = b.entries
 		for _, w := range b.windows {
 			if b.isOpaque {
 				item.IsOpaque, item.Source.Media = true, uint64(item.CaptureTime.Unix())
@@ -168,10 +170,13 @@ func TestInputThatContinuesTheNumbersKeepsEveryWindowOnThem(t *testing.T) {
 		b := newBroadcast()
 		for range 3 {
 			b.send(rapid.IntRange(1, 60).Draw(t, "count"), drawMilliseconds(t, 500, 1400), true)
-			last, age := media.Payload{Numbers: media.Numbers{Sequence: b.number - 1}}, drawMilliseconds(t, 0, 29_000)
-			b.wait(age)
+			tail := timeline.Tail{Age: drawMilliseconds(t, 0, 29_000)}
+			tail.Numbers.Sequence = b.number - 1
+			var writer timeline.Writer
+			writer.Inform(timeline.Clock{}, nil, &tail)
+			b.wait(tail.Age)
 			b.connect(b.now)
-			b.number = last.ComputeNextSequenceNumber(age)
+			b.number, _ = writer.GetFirstNumbers(time.Time{}, b.epoch)
 			b.wait(drawMilliseconds(t, 0, 1000))
 		}
 		if b.send(3, time.Second, true); b.windows[0].HasDiverged() || b.windows[0].getLast().IsFiller() {
@@ -357,6 +362,7 @@ func TestRelayWithoutHistoryListsEveryNumberOfOneWithIt(t *testing.T) {
 func TestRelayWithoutHistoryMarksTheStartOfAnOpaqueEpoch(t *testing.T) {
 	b := newBroadcast()
 	b.isOpaque = true
+	b.entries = timeline.Timeline{{}, {Position: timeline.Position{Number: b.number, Discontinuity: 1}}}
 	b.send(3, time.Second, true)
 	if text := render(b.windows[0]); strings.Count(text, "#EXT-X-DISCONTINUITY\n") != 1 {
 		t.Errorf("expected one discontinuity in\n%s", text)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/timeline"
 	"github.com/vokalo-live/vokalo/internal/timing"
 )
 
@@ -30,16 +31,12 @@ const (
 	// backlogAge is the age above which a segment's successor is due.
 	backlogAge = timing.MaxSegmentDuration
 
-	// fillerTimeout without a segment starts filler. Until timing.DeliveryDeadline, the next segment may still arrive on time.
-	fillerTimeout  = timing.DeliveryDeadline + 500*time.Millisecond
+	fillerTimeout  = timeline.FillerTimeout
 	fillerDuration = timing.NominalSegmentDuration
-	// fillerTolerance covers the segments of 1.001 s at NTSC frame rates, whose filler has the same names as in release 547cd82.
-	fillerTolerance = 2 * time.Millisecond
 	// slideInterval without a change drops the oldest item. ExoPlayer takes a higher first number for
 	// progress, and fails after 3.5 target durations without any.
-	slideInterval = 1600 * time.Millisecond
-	// shortBridgeDuration is that of filler which only takes up a number. hls.js skips a segment of under 250 ms.
-	shortBridgeDuration = 300 * time.Millisecond
+	slideInterval       = 1600 * time.Millisecond
+	shortBridgeDuration = timeline.ShortFillerDuration
 	// These bound the filler that is listed at once to keep the source's numbers: before a new timeline, and in a hole.
 	maxBridgeCount     = 6
 	maxHoleFillerCount = MaxItemCount / 2
@@ -50,11 +47,9 @@ const (
 	// pauseTimeout is how long after a silence the stream may take to state its pause.
 	pauseTimeout = 3 * time.Second
 	// maxBridgedGap is the longest step in decode time that filler covers. A longer one is a discontinuity.
-	maxBridgedGap = ListedDuration
-	// maxDiscontinuityCount bounds the tags before one item.
-	maxDiscontinuityCount = 256
-	// timelineTolerance is the largest step in decode time that needs no discontinuity.
-	timelineTolerance = 100 * time.Millisecond
+	maxBridgedGap         = ListedDuration
+	maxDiscontinuityCount = timeline.MaxDiscontinuityStep
+	timelineTolerance     = timeline.Tolerance
 )
 
 // Window decides what a stream's playlists list. Its numbers rise by exactly one, it only appends and drops from the
@@ -70,7 +65,7 @@ type Window struct {
 	// lastSequence is the highest segment that was listed, whole or in part. fillerAt is when the next filler is due.
 	lastSequence segment.Sequence
 	fillerAt     time.Duration
-	// fillerInterval is at least the last segment's duration less fillerTolerance, so that filler does not overtake the source's numbers.
+	// fillerInterval is timeline.GetFillerDuration of the last segment.
 	fillerInterval     time.Duration
 	finalSequence      segment.Sequence // see SetFinalSequence
 	nominalFillerUntil time.Time        // see SetNominalFillerUntil
@@ -137,7 +132,8 @@ func (i *Item) isBefore(next *Item) bool {
 
 // isFollowedBy reports whether next can be listed after i without filler. A pause of the source needs some.
 func (i *Item) isFollowedBy(next *Item) bool {
-	hasPaused := i.Name.Shift != next.Name.Shift || next.IsOpaque && next.Source.Media != i.Source.Media+1
+	leavesNumbers := next.Source.Media > i.Source.Media+1 || next.IsOpaque && next.Source.Media != i.Source.Media+1
+	hasPaused := i.Name.Shift != next.Name.Shift || leavesNumbers
 	isDecodable := next.Independent || next.IsOpaque || next.Source.Discontinuity == i.Source.Discontinuity
 	return i.isBefore(next) && !hasPaused && isDecodable
 }
@@ -207,15 +203,8 @@ func (w *Window) start(now time.Duration, isFinal bool) {
 		w.listed = append(w.listed, newLeadingGap(run[0], distance))
 	}
 	w.pending = run[1:]
-	w.appendSegment(run[0], run[0].startsOpaqueEpoch() || run[0].startsTimeline())
-}
-
-// startsOpaqueEpoch reports whether i is known, without its predecessor, to follow a discontinuity.
-func (i *Item) startsOpaqueEpoch() bool { return i.IsOpaque && i.Name.Sequence.Index() == 0 }
-
-// startsTimeline is the same for fMP4.
-func (i *Item) startsTimeline() bool {
-	return i.PreviousTimelineEnd != 0 && i.Source.Media == i.PreviousTimelineEnd+1
+	last := w.getLast()
+	w.appendSegment(run[0], last != nil && last.Listed.Discontinuity != run[0].Source.Discontinuity)
 }
 
 // newLeadingGap returns the item whose number is distance below that of first. Its initialization segment is that of
@@ -226,20 +215,16 @@ func newLeadingGap(first *Item, distance uint64) *Item {
 	numbers := Numbers{Media: first.Source.Media - distance, Discontinuity: first.Source.Discontinuity}
 	if first.IsLeadingGap {
 		shift += first.Name.Shift
-	} else if first.startsOpaqueEpoch() {
-		numbers.Discontinuity--
 	}
 	gap := numberItem(&Item{
 		Name:   Name{Kind: KindFiller, Sequence: first.Name.Sequence, Duration: fillerDuration, Shift: shift},
-		Source: numbers, PreviousTimelineEnd: first.PreviousTimelineEnd,
+		Source: numbers, Timeline: first.Timeline,
 		CaptureTime: first.CaptureTime.Add(-lead), Duration: fillerDuration,
 		Ladder: first.Ladder, IsOpaque: first.IsOpaque, IsLeadingGap: true,
 	}, nil, false)
-	if gap.startsTimeline() {
-		gap.discontinuityCount = 1
-	} else if gap.PreviousTimelineEnd != 0 && numbers.Media <= gap.PreviousTimelineEnd {
-		gap.Listed.Discontinuity--
-	}
+	gap.Listed.Discontinuity = first.Timeline.FindDiscontinuity(numbers.Media, numbers.Discontinuity)
+	previous := first.Timeline.FindDiscontinuity(max(numbers.Media, 1)-1, numbers.Discontinuity)
+	gap.discontinuityCount = gap.Listed.Discontinuity - previous
 	return gap
 }
 
@@ -331,8 +316,8 @@ func (w *Window) appendSegment(added *Item, isDiscontinuous bool) {
 	w.lastSequence, w.fillerAt = added.Name.Sequence, added.ArrivedAt+fillerTimeout
 	w.overlappedAt, w.fillerInterval = 0, fillerDuration
 	w.hasDiverged = w.hasDiverged || added.Listed.Media != added.Source.Media
-	if !added.IsOpaque && added.Duration > fillerDuration+fillerTolerance && !added.CaptureTime.Before(w.nominalFillerUntil) {
-		w.fillerInterval = added.Duration
+	if !added.IsOpaque && !added.CaptureTime.Before(w.nominalFillerUntil) {
+		w.fillerInterval = timeline.GetFillerDuration(added.Duration)
 	}
 }
 

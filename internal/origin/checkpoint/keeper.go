@@ -102,6 +102,7 @@ func (k *Keeper) replaceLocked(next, source *topology.Checkpoint) {
 		}
 		for name := range source.Deletions {
 			deletions[store.HashStream(name)] = next.Deletions[name].Epoch
+			deletions[history.HashTimeline(name)] = next.Deletions[name].Epoch
 		}
 		k.deletions = deletions
 		k.options.Store.SetDeletions(deletions)
@@ -260,11 +261,14 @@ func (k *Keeper) reportMisplacedRecordings(table topology.ShardTable) {
 			continue
 		}
 		record, _, err := local.ReadHeader(entries[0])
-		epoch := uint32(keys.First >> 32)
-		if err == nil && table.ListAssignments(record.Stream).FindShard(epoch) != k.options.Shard {
+		if err != nil {
+			continue
+		}
+		stream, _ := history.ParseTimelineName(record.Stream)
+		if epoch := uint32(keys.First >> 32); table.ListAssignments(stream).FindShard(epoch) != k.options.Shard {
 			k.options.Logger.Error("this disk has recordings that replay looks for on another shard: "+
 				"directory.shard_count or origin.shard has changed",
-				"example", record.Stream, "epoch", epoch, "shard_count", table.Count)
+				"example", stream, "epoch", epoch, "shard_count", table.Count)
 			return
 		}
 	}

@@ -103,6 +103,7 @@ func (h *Hall) handlePartsLocked(attached *attachment, cut cutSegment) {
 		stream.filter.limiter.Charge(cut.prefixes, &open.shown, attached.broadcast.Renditions, now) {
 		open.shown = open.cut
 		stream.live.PublishParts(cut.prefixes, now.Sub(cut.endedAt))
+		stream.shareTimeline(attached, now)
 	}
 }
 
@@ -131,6 +132,7 @@ func (h *Hall) handleSegmentLocked(attached *attachment, cut cutSegment) {
 		h.metrics.throttledSegments.Inc()
 	default:
 		stream.live.PublishParts(cut.prefixes, now.Sub(cut.endedAt))
+		stream.shareTimeline(attached, now)
 	}
 	if attached.needsDescription || sequence.Index()%descriptionInterval == descriptionInterval-1 {
 		h.appendDescriptionLocked(attached)
@@ -184,6 +186,9 @@ func (h *Hall) appendSegmentLocked(attached *attachment, record *store.Record, p
 // appendLocked calls doneLocked exactly once, with the mutex held, and announces a durable record.
 func (h *Hall) appendLocked(stream *streamState, record *store.Record, doneLocked func(error)) {
 	key, startedAt := store.Key{Stream: stream.id, Sequence: record.Sequence}, h.options.Now()
+	if record.Stream != stream.name { // a timeline entry
+		key = record.Key()
+	}
 	err := h.options.Store.Append(record, func(err error) {
 		if err == nil {
 			h.options.HandleDurable(key)

@@ -11,6 +11,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/origin/history"
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/timeline"
 	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -54,13 +55,14 @@ type attachment struct {
 	state attachmentState
 	// isAdmitted is false until a resume or a segment shows that the other hall has not refused it.
 	isAdmitted       bool
-	startedAt        time.Time    // of its open, less wire.LadderTerms.EndedInputAge
-	hasPartDemand    bool         // as last reported to the gateway
-	audience         int          // likewise
-	warning          string       // for the broadcaster and the operator, if it is accepted
-	needsDescription bool         // the last append of the description failed
-	held             []cutSegment // cut in attachmentOpening
-	writing          []uint32     // indexes whose append is in progress
+	startedAt        time.Time         // of its open, less wire.LadderTerms.EndedInputAge
+	hasPartDemand    bool              // as last reported to the gateway
+	audience         int               // likewise
+	warning          string            // for the broadcaster and the operator, if it is accepted
+	needsDescription bool              // the last append of the description failed
+	held             []cutSegment      // cut in attachmentOpening
+	entries          timeline.Timeline // received before attachmentAccepted
+	writing          []uint32          // indexes whose append is in progress
 	queries          []*pendingQuery
 	awaitsCheckpoint bool   // see deferBackfillLocked
 	checkedEpoch     uint32 // the highest ended epoch that checkShowLocked has seen
@@ -120,6 +122,12 @@ func (g *Gateway) HandleFrame(frame wire.Frame) error {
 		query, err := wire.ParseQuery(frame)
 		if attached := g.attachments[query.ID]; err == nil && attached != nil {
 			g.hall.handleQuery(attached, query)
+		}
+		return err
+	case wire.TypeTimeline:
+		update, err := wire.ParseTimelineUpdate(frame)
+		if attached := g.attachments[update.ID]; err == nil && attached != nil && !attached.isBackfill {
+			g.hall.handleTimeline(attached, update.Entries)
 		}
 		return err
 	case wire.TypeFence:
@@ -203,6 +211,7 @@ func (h *Hall) decideOpenLocked(opened *attachment) {
 	stream := opened.stream
 	if stream.live == nil {
 		stream.live = h.options.LiveTable.Acquire(stream.name)
+		stream.live.MergeTimeline(stream.storedTimeline.entries)
 	}
 	endedEpoch := h.findEndedEpoch(stream.name)
 	stream.lowestEpoch = max(stream.lowestEpoch, endedEpoch+1)
@@ -214,8 +223,9 @@ func (h *Hall) decideOpenLocked(opened *attachment) {
 		result.Outcome = h.classifyFence(opened)
 	} else if result.Outcome == wire.OpenAccepted {
 		result.Message, result.AcknowledgesEnd = opened.warning, true
-		result.FirstNumber, result.FirstDiscontinuity = opened.findFirstNumber(h.options.Now())
-		result.StoredNumber, result.StoredEndTime = opened.findStoredNumber()
+		if !opened.isBackfill {
+			opened.informGateway(&result, h.options.Now())
+		}
 		if ended := max(endedEpoch, stream.endedEpoch); ended < opened.broadcast.Epoch {
 			result.EndedEpoch = ended
 		}
@@ -245,6 +255,7 @@ func (h *Hall) startBroadcastLocked(attached *attachment) {
 		}
 	}
 	h.appendDescriptionLocked(attached)
+	h.storeEntriesLocked(attached)
 }
 
 // activateLocked puts attached on air if it is on standby.

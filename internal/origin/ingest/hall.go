@@ -166,8 +166,12 @@ func (h *Hall) ApplyRepairedRecord(record *store.Record) {
 	payloadHash := segment.HashPayloads(record.Parts)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	stream, sequence, now := h.table.byName[record.Stream], segment.Sequence(record.Sequence), h.options.Now()
-	if stream == nil {
+	name, isTimeline := history.ParseTimelineName(record.Stream)
+	stream, sequence, now := h.table.byName[name], segment.Sequence(record.Sequence), h.options.Now()
+	if stream != nil && stream.live != nil && isTimeline {
+		stream.live.MergeTimeline(decodeEntries(record))
+	}
+	if stream == nil || isTimeline {
 		return
 	}
 	h.table.fenceBelow(stream, sequence.Epoch(), wire.StateInterrupted, now)

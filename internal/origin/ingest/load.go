@@ -44,11 +44,11 @@ func (h *Hall) startIndexRead(stream *streamState, peerRecent []store.Range) {
 			return
 		}
 		h.loadRecording(index, stream.name, summary.endedEpoch)
-		last := h.readLastSegment(index, stream.id, summary)
+		stored := h.readTimeline(index, stream, summary)
 		h.mutex.Lock()
 		defer h.mutex.Unlock()
 		h.loadingCount--
-		stream.lastBeforeStart, stream.lastStored = last, max(stream.lastStored, summary.last)
+		stream.storedTimeline, stream.lastStored = stored, max(stream.lastStored, summary.last)
 		stream.isLoaded, stream.lowestEpoch = true, max(stream.lowestEpoch, summary.lowestEpoch)
 		stream.endedEpoch = max(stream.endedEpoch, summary.endedEpoch)
 		for _, keys := range peerRecent {

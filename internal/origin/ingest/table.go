@@ -35,7 +35,7 @@ type streamState struct {
 	endedEpoch      uint32           // the highest that reached wire.StateEnded and was not attached again, or 0
 	lastStored      segment.Sequence // the highest durable segment of the highest epoch that has one, or 0
 	lastAnnounced   segment.Sequence // the highest wire.Close.LastUnacked
-	lastBeforeStart *numberedSegment // see readLastSegment
+	storedTimeline  storedTimeline   // see readTimeline
 	unsyncedCount   int
 	filter          liveFilter
 	hashes          hashCache

@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/live"
+	"github.com/vokalo-live/vokalo/internal/media"
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/timeline"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -78,9 +80,14 @@ func TestTakeoverOnStandbyLeavesANumberForASegmentAboutToEnd(t *testing.T) {
 		now := time.Unix(0, 0)
 		_, takeover := broadcasts.makeTakeover(now)
 		takeover.stream.live = live.NewOriginTable().Acquire("shop")
-		takeover.stream.lastBeforeStart = &numberedSegment{epoch: 1, endedAt: now.Add(-age)}
+		last := segment.Set{{Sequence: segment.NewSequence(1, 0)}}
+		last[0].Payload = media.AppendPayloadHeader(nil, media.AppendInit(nil, nil), 0, media.Numbers{})
+		takeover.stream.live.PublishParts(segment.NewSingleParts(last), age)
+		now = takeover.stream.live.GetNewestEntry(0).ArrivedAt
 		broadcasts.open(takeover, now)
-		if number, _ := takeover.findFirstNumber(now); number != expected {
+		var writer timeline.Writer
+		writer.Inform(timeline.Clock{Local: now}, nil, takeover.describeTimeline(now).Tail)
+		if number, _ := writer.GetFirstNumbers(now, 2); number != expected {
 			t.Errorf("%v after segment 0 the first number is %d, expected %d", age, number, expected)
 		}
 	}

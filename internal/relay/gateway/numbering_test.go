@@ -31,6 +31,7 @@ func checkContinuedNumber(t *testing.T, interrupt func(*testCluster)) {
 	for attempt := range maxAttemptCount {
 		stream := fmt.Sprint("shop-", attempt)
 		first, second := c.newBroadcaster(stream), c.newBroadcaster(stream)
+		first.options.Format, second.options.Format = client.FormatFMP4, client.FormatFMP4
 		requireNoError(t, first.open())
 		if number := first.GetFirstNumber(); number != 0 {
 			t.Errorf("the first broadcast is told %d, expected 0", number)

@@ -1,22 +1,30 @@
 package hls
 
 import (
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/timeline"
 )
 
 // checkPlaylistAfterSkip returns the conformance error of a playlist that lacks four segments, each of which has moved
 // the capture times back by dateStep. The window runs on a simulated clock.
 func checkPlaylistAfterSkip(c *testCluster, address string, dateStep time.Duration) error {
 	var window playlist.Window
+	var writer timeline.Writer
 	now := time.Hour
 	publishSegments := func(count int) {
 		for range count {
-			item, _, err := describePrefix(&segment.NewSingleParts(c.buildSet(true))[0], segment.FormatFMP4)
+			prefix := segment.NewSingleParts(c.buildSet(true))[0]
+			chunk := segment.Chunk{
+				Anchor:   segment.Anchor{Index: prefix.Sequence.Index(), CaptureTime: prefix.CaptureTime},
+				Duration: prefix.Duration, Keyframe: true, Last: true, Parts: [][]byte{prefix.Payload},
+			}
+			broadcast := segment.Broadcast{Epoch: prefix.Sequence.Epoch(), Format: segment.FormatFMP4}
+			writer.AddChunk(timeline.Clock{Local: time.Time{}.Add(now)}, &broadcast, &chunk, 0)
+			item, _, err := describePrefix(&prefix, segment.FormatFMP4, writer.GetEntries())
 			requireNoError(c.t, err)
 			now += time.Second
 			item.Ladder, item.EndedAt, item.ArrivedAt = playlist.Ladder{0}, now, now
@@ -31,20 +39,20 @@ func checkPlaylistAfterSkip(c *testCluster, address string, dateStep time.Durati
 	}
 	publishSegments(2)
 	items, _ := window.GetItems()
-	if last := items[len(items)-1]; last.IsFiller() || last.Listed.Media != c.number-1 {
-		c.t.Fatalf("the last item is %+v, expected the segment with the number %d", last, c.number-1)
+	last, expected := items[len(items)-1], c.number-1
+	if dateStep > 0 { // one filler marks the four segments
+		expected -= 3
+	}
+	if last.IsFiller() || last.Listed.Media != expected || window.HasDiverged() || !items[len(items)-3].IsFiller() {
+		c.t.Fatalf("the last item is %+v, expected the second segment after filler, with the number %d", last, expected)
 	}
 	return c.checker.Add(address, playlist.Media{Items: items, Legs: []playlist.Leg{{}}}.Append(nil))
 }
 
-// An expected failure, with an entry under "Known issues" in the README. When a stalled encoder catches up, its relay
-// only stores some segments, and moves the capture times back by their duration.
+// When a stalled encoder catches up, its relay only stores some segments, and moves the capture times back
+// by their duration.
 func TestDateFollowsTheFillerForSkippedSegments(t *testing.T) {
 	c := startEmptyCluster(t, "")
 	requireNoError(t, checkPlaylistAfterSkip(c, "http://control/0/live.m3u8", 0))
-	err := checkPlaylistAfterSkip(c, "http://relay/0/live.m3u8", time.Second)
-	if err != nil && strings.Contains(err.Error(), "before the end of the previous one") {
-		t.Skipf("XFAIL: %v", err)
-	}
-	requireNoError(t, err)
+	requireNoError(t, checkPlaylistAfterSkip(c, "http://relay/0/live.m3u8", time.Second))
 }

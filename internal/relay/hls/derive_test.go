@@ -56,7 +56,7 @@ func TestPartsHaveEverySampleAndCueOnceAtAnyFrameRate(t *testing.T) {
 	const shift = 3 * time.Second
 	for frameStep := 1; frameStep <= 12; frameStep++ {
 		for _, prefix := range packageClip(t, frameStep) {
-			item, payload, err := describePrefix(&prefix, segment.FormatFMP4)
+			item, payload, err := describePrefix(&prefix, segment.FormatFMP4, nil)
 			requireNoError(t, err)
 			s := &stored{prefix: prefix, payload: payload, parts: item.Parts}
 			s.headerSize = len(prefix.Payload) - len(payload.Fragments)

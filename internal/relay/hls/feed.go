@@ -11,6 +11,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
 	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/timeline"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -104,6 +105,7 @@ type feed struct {
 	previousLadder playlist.Ladder
 	successor      *wire.Status // see snapshot
 	showEnds       []wire.ShowEnd
+	timeline       timeline.Timeline
 	isExpired      bool
 	offAirAt       instant // 0 while on air
 	segmentAt      instant
@@ -185,6 +187,13 @@ func (f *feed) HandleShowEnds(ends []wire.ShowEnd) {
 	f.publishSnapshot()
 }
 
+// HandleTimeline implements live.TimelineSink.
+func (f *feed) HandleTimeline(whole timeline.Timeline, _ []timeline.Entry) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.timeline = whole
+}
+
 // HandleSegment implements live.Sink.
 func (f *feed) HandleSegment(entry *live.Entry) {
 	f.HandleParts(entry, 0)
@@ -205,12 +214,16 @@ func (f *feed) HandleParts(entry *live.Entry, _ int) {
 func (f *feed) addEntry(entry *live.Entry) {
 	prefix, endedAt := entry.Prefix, f.clock.convertTime(entry.EndedAt)
 	now, broadcast := f.clock.getInstant(), &f.status.Broadcast
-	item, payload, err := describePrefix(&prefix, broadcast.Format)
+	item, payload, err := describePrefix(&prefix, broadcast.Format, f.getShowTimeline())
 	if err != nil || prefix.Duration > media.MaxSegmentDuration || f.window.IsEnded() || !f.hasEpoch(prefix.Sequence.Epoch()) {
+		return
+	}
+	if f.timeline.IsSkipped(prefix.Sequence) {
 		return
 	}
 	if v := f.stores[prefix.Rendition].Load(); v != nil {
 		added := &stored{prefix: prefix, payload: payload, parts: item.Parts, arrivedAt: now}
+		added.discontinuity, added.shift = item.Source.Discontinuity, item.Name.Shift
 		added.headerSize = len(prefix.Payload) - len(payload.Fragments)
 		if prefix.IsComplete {
 			added.media = newResponse(MediaType, payload.Fragments)
@@ -222,7 +235,6 @@ func (f *feed) addEntry(entry *live.Entry) {
 	if prefix.Sequence.Epoch() < broadcast.Epoch {
 		item.Ladder = f.previousLadder
 	}
-	item.PreviousTimelineEnd = f.findPreviousTimelineEnd(&item)
 	item.EndedAt, item.ArrivedAt = endedAt, now
 	f.segmentAt = now
 	if prefix.IsComplete {
@@ -234,20 +246,16 @@ func (f *feed) addEntry(entry *live.Entry) {
 	f.publishSnapshot()
 }
 
-// findPreviousTimelineEnd returns the playlist.Item.PreviousTimelineEnd of a segment, which needs no earlier one. It needs f.mutex.
-func (f *feed) findPreviousTimelineEnd(item *playlist.Item) uint64 {
-	epoch, index, status := item.Name.Sequence.Epoch(), uint64(item.Name.Sequence.Index()), &f.status
-	followsEpoch := status.Show != 0 && status.Show < epoch || epoch == status.Broadcast.Epoch && status.Previous.Epoch != 0
-	// A broadcaster keeps its timeline when it adds or drops its higher renditions.
-	commonCount := min(len(item.Ladder), len(f.previousLadder))
-	hasOtherRenditions := !slices.Equal(item.Ladder[:commonCount], f.previousLadder[:commonCount])
-	// A discontinuity number is at most its epoch, so no earlier epoch has one that equals this epoch.
-	isNewTimeline := item.Source.Discontinuity == uint64(epoch) || item.Source.Discontinuity > 1 && hasOtherRenditions
-	// A pause has taken numbers, and may have been in this epoch or before it.
-	if item.IsOpaque || !followsEpoch || !isNewTimeline || item.Name.Shift != 0 || item.Source.Media <= index {
-		return 0
+// getShowTimeline leaves out the entries of other shows. It needs f.mutex.
+func (f *feed) getShowTimeline() timeline.Timeline {
+	entries := f.timeline
+	for len(entries) > 0 && !f.hasEpoch(entries[0].FirstSequence.Epoch()) {
+		entries = entries[1:]
 	}
-	return item.Source.Media - index - 1
+	for len(entries) > 0 && !f.hasEpoch(entries[len(entries)-1].FirstSequence.Epoch()) {
+		entries = entries[:len(entries)-1]
+	}
+	return entries
 }
 
 // advanceWindow starts the playlist of a show that is over only with its end, so that it has no filler for the time since.
@@ -256,21 +264,21 @@ func (f *feed) advanceWindow(now instant, isFinal bool) (changed bool) {
 	return (isFinal || len(items) > 0 || f.offAirAt == 0) && f.window.Advance(now, isFinal)
 }
 
-// describePrefix takes the payload of a format other than fMP4 for fragments, and numbers it by its capture time.
-func describePrefix(prefix *segment.Prefix, format string) (item playlist.Item, payload media.Payload, err error) {
-	item = playlist.Item{
-		Name: playlist.Name{Sequence: prefix.Sequence}, PartSequence: prefix.Sequence, IsOpaque: format != segment.FormatFMP4,
-		CaptureTime: prefix.CaptureTime, Duration: prefix.Duration, Independent: prefix.Independent,
-	}
-	if item.IsOpaque {
-		payload.Fragments, payload.StartTime = prefix.Payload, time.Duration(prefix.CaptureTime.UnixNano())
-		payload.Numbers = media.Numbers{Sequence: max(media.ComputeFirstSequenceNumber(prefix.CaptureTime), 1), Discontinuity: uint64(prefix.Sequence.Epoch())}
-	} else if payload, err = media.ParsePayload(prefix.Payload); err != nil {
+// describePrefix returns the item of prefix at its position in entries.
+func describePrefix(
+	prefix *segment.Prefix, format string, entries timeline.Timeline,
+) (item playlist.Item, payload media.Payload, err error) {
+	header, payload, err := timeline.ParseHeader(&prefix.Segment, format)
+	if err != nil {
 		return item, payload, err
 	}
-	item.Name.Shift, item.StartTime = payload.Pause, payload.StartTime+payload.Pause
-	item.Source.Media = payload.GetListedNumber()
-	item.Source.Discontinuity = payload.Numbers.Discontinuity
+	position := entries.Locate(&header)
+	item = playlist.Item{
+		Name: playlist.Name{Sequence: prefix.Sequence, Shift: position.TimeShift}, PartSequence: prefix.Sequence,
+		Source: playlist.Numbers{Media: position.Number, Discontinuity: position.Discontinuity}, Timeline: entries,
+		CaptureTime: prefix.CaptureTime.Add(position.DateShift), StartTime: header.StartTime + position.TimeShift,
+		Duration: prefix.Duration, Independent: prefix.Independent, IsOpaque: header.IsOpaque,
+	}
 	item.HasPicture = item.IsOpaque || media.CountVideoFrames(payload.Fragments) > 0
 	item.Parts = playlist.DivideIntoParts(prefix)
 	return item, payload, nil

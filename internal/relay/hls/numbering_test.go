@@ -11,6 +11,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/media/playlist/conformance"
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/timeline"
 	"github.com/vokalo-live/vokalo/internal/timing"
 )
 
@@ -112,6 +113,17 @@ func TestLeadingGapsHaveTheDiscontinuityNumbersOfTheirEpochs(t *testing.T) {
 			c.stream.SetStatus(status)
 			c.epoch, c.index, c.discontinuity = test.epoch, test.firstCachedIndex, test.discontinuity
 			epochStart := c.number - uint64(c.index)
+			storedDiscontinuity := test.previousDiscontinuity
+			if test.show == test.epoch { // that of an earlier show
+				storedDiscontinuity--
+			}
+			c.stream.MergeTimeline([]timeline.Entry{{
+				FirstSequence: segment.NewSequence(test.epoch-1, 0),
+				Position:      timeline.Position{Number: 1, Discontinuity: storedDiscontinuity},
+			}, {
+				FirstSequence: segment.NewSequence(test.epoch, 0),
+				Position:      timeline.Position{Number: epochStart, Discontinuity: test.discontinuity},
+			}})
 			c.publish(4)
 			ticket := claim{canFailOver: true, issuedAt: time.Now().Add(-time.Minute)}.signTicket(c.keys, "shop")
 			_, text := c.fetch(formatPlaylistURL(c.relays["edge-0"].url, "shop", sessionName{ticket: ticket}, 0), http.StatusOK)

@@ -24,6 +24,8 @@ type stored struct {
 	prefix               segment.Prefix
 	payload              media.Payload // has no Init unless the format is fMP4
 	parts                []playlist.Part
+	discontinuity        uint64 // by the timeline, as is shift
+	shift                time.Duration
 	startedAt, arrivedAt instant   // of its first and its latest part
 	headerSize           int       // of the payload before its fragments
 	media                *response // of a complete segment, which most requests get without the mutex
@@ -59,7 +61,7 @@ func (v *store) insert(added *stored) {
 	index, isRepeat := findSequence(segments, added.prefix.Sequence)
 	if added.prefix.Independent {
 		added.keyframe = added.prefix.Payload
-	} else if index > 0 && segments[index-1].payload.Numbers.Discontinuity == added.payload.Numbers.Discontinuity {
+	} else if index > 0 && segments[index-1].discontinuity == added.discontinuity {
 		added.keyframe = segments[index-1].keyframe
 	}
 	if added.startedAt = added.arrivedAt; isRepeat {
@@ -133,7 +135,7 @@ func (v *store) findMedia(name playlist.Name, isCacheable bool) (answer *respons
 	segments, key := *v.segments.Load(), derivedKey{name, isCacheable}
 	if name.Kind == playlist.KindInit {
 		for _, s := range slices.Backward(segments) {
-			if s.payload.Numbers.Discontinuity == name.Discontinuity && s.payload.Init != nil {
+			if s.discontinuity == name.Discontinuity && s.payload.Init != nil {
 				return s.derive(key), false
 			}
 		}
@@ -161,5 +163,5 @@ func (v *store) isCanonical(name playlist.Name) bool {
 	}
 	segments := *v.segments.Load()
 	index, isFound := findSequence(segments, name.Sequence)
-	return isFound && name.Kind == playlist.KindSegment && name.Shift == segments[index].payload.Pause
+	return isFound && name.Kind == playlist.KindSegment && name.Shift == segments[index].shift
 }

@@ -260,6 +260,12 @@ func (c *Connection) HandleFrame(now time.Time, frame wire.Frame) error {
 			p.receivedStatus = message.Status
 		}
 		return err
+	case wire.TypeTimeline:
+		update, err := wire.ParseTimelineUpdate(frame)
+		if p := c.findPath(update.ID); err == nil && p != nil {
+			p.route.stream.MergeTimeline(update.Entries)
+		}
+		return err
 	case wire.TypeShowEnd:
 		message, err := wire.ParseStreamShowEnd(frame)
 		if p := c.findPath(message.ID); err == nil && p != nil {

@@ -170,6 +170,7 @@ func (r *receiver) handleChunkLocked(frame wire.Frame, now time.Time) error {
 	r.forwarded.prefix.Age += r.delay.getTransitDelay()
 	var liveUntil time.Time
 	if isLive && !r.isBacklogLocked(chunk, prefix.Age+r.delay.delay) {
+		s.writeTimelineLocked(now, chunk, prefix.Age)
 		if err := s.forwardLiveLocked(chunk, &r.forwarded); err != nil {
 			return err
 		}

@@ -257,7 +257,6 @@ func (e *Exchange) finishAttachment(now time.Time) *Response {
 		}
 		g.metrics.accepts.WithLabelValues(kind).Inc()
 		g.waiting.remove(s.stream)
-		s.advanceFirstNumber(now.Sub(e.phaseStartedAt))
 		s.confirmAdmission()
 		g.fenceEarlierShards(now, s)
 		g.options.Logger.Info("broadcaster connected", "stream", s.stream, "epoch", s.broadcast.Epoch, "kind", kind, "declared_bitrate", s.broadcast.SumBitrates())

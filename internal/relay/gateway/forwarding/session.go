@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/budget"
+	"github.com/vokalo-live/vokalo/internal/media"
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/timeline"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -74,11 +76,11 @@ type Session struct {
 	handoffReason   wire.HandoffReason // of the latest
 	hasUpgradeOffer bool               // not yet sent
 	cues            cueOutbox
-	firstNumber     uint64 // see numberAnswers
-	numberAnswers   numberAnswers
+	warning         string // see wire.IngestSession
 
-	firstDiscontinuity uint64 // the highest wire.OpenResult.FirstDiscontinuity
-	warning            string // see wire.IngestSession
+	timeline        timeline.Writer
+	isTimelineKnown bool          // a hall has stated it
+	hallNumbers     media.Numbers // the highest of wire.OpenResult
 
 	audience        int           // as a hall last reported it
 	liveIndex       uint32        // of the latest segment that was forwarded punctually
@@ -118,16 +120,15 @@ func (s *Session) openLocked(hall int, conn Link) {
 	s.halls[hall] = hallState{conn: conn, isResume: s.isAdmitted}
 	if conn != nil {
 		conn.Send(wire.Open{ID: s.id, Grant: s.originGrant, Broadcast: s.broadcast, Resume: s.isAdmitted, ArrivedAt: s.arrivedAt, Ladder: s.ladder, IsBackfill: s.isBackfill})
+		s.repeatTimelineLocked(conn)
 	}
 }
 
-func (s *Session) handleOpenResultLocked(now time.Time, hall int, result wire.OpenResult) {
+func (s *Session) handleOpenResultLocked(_ time.Time, hall int, result wire.OpenResult) {
 	state := &s.halls[hall]
 	state.isAccepted, state.acknowledgesEnd = result.Outcome == wire.OpenAccepted, result.AcknowledgesEnd
-	if number := s.numberAnswers.add(now, hall, result); !s.isAdmitted || number > s.firstNumber {
-		s.firstNumber = number
-	}
-	s.firstDiscontinuity = max(s.firstDiscontinuity, result.FirstDiscontinuity)
+	s.hallNumbers.Sequence = max(s.hallNumbers.Sequence, result.FirstNumber)
+	s.hallNumbers.Discontinuity = max(s.hallNumbers.Discontinuity, result.FirstDiscontinuity)
 	s.cues.endedEpoch = max(s.cues.endedEpoch, result.EndedEpoch)
 	switch result.Outcome {
 	case wire.OpenAccepted:

@@ -226,6 +226,8 @@ func (s *Shard) HandleFrame(now time.Time, hall int, frame wire.Frame) error {
 		return dispatch(s, now, hall, frame, wire.ParsePartDemand, (*Session).handlePartDemandLocked)
 	case wire.TypeHeldParts:
 		return dispatch(s, now, hall, frame, wire.ParseHeldParts, (*Session).handleHeldPartsLocked)
+	case wire.TypeTimeline:
+		return dispatch(s, now, hall, frame, wire.ParseTimelineUpdate, (*Session).handleTimelineLocked)
 	case wire.TypeEndResult:
 		return s.handleEndResult(hall, frame)
 	case wire.TypeOpenResult:

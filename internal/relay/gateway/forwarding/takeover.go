@@ -1,22 +1,6 @@
 package forwarding
 
-import (
-	"time"
-
-	"github.com/vokalo-live/vokalo/internal/segment"
-	"github.com/vokalo-live/vokalo/internal/timing"
-	"github.com/vokalo-live/vokalo/internal/wire"
-)
-
-// advanceFirstNumber leaves an HLS number for each segment that the replaced broadcast may have ended while admission
-// waited for the halls for elapsed. A hall's own answer allows for timing.RetransmissionDelay.
-func (s *Session) advanceFirstNumber(elapsed time.Duration) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if excess := elapsed - timing.RetransmissionDelay; excess > 0 && s.firstNumber != 0 && !s.isResume {
-		s.firstNumber += uint64((excess + segment.KeyframeCutDuration - 1) / segment.KeyframeCutDuration)
-	}
-}
+import "github.com/vokalo-live/vokalo/internal/wire"
 
 // confirmAdmission sends each hall an empty query, which puts a takeover on air that it has kept on standby for the
 // other hall's answer. A change of ladder stays on standby until its first chunk.

@@ -50,7 +50,8 @@ func verifyStreamTicket(keys *auth.Keys, encoded, stream string, now time.Time) 
 
 func (g *Gateway) makeSessionRecord(s *Session, now time.Time) wire.IngestSession {
 	s.mutex.Lock()
-	firstNumber, firstDiscontinuity, warning := s.firstNumber, s.firstDiscontinuity, s.warning
+	firstNumber, firstDiscontinuity := s.getFirstNumbersLocked(now)
+	warning := s.warning
 	s.mutex.Unlock()
 	return wire.IngestSession{
 		Epoch:       s.broadcast.Epoch,

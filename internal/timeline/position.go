@@ -1,0 +1,119 @@
+package timeline
+
+import (
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/timing"
+)
+
+// choosePosition decides a segment that follows w.last, and whose capture began at startedAt.
+func (w *Writer) choosePosition(next *Header, startedAt time.Time) (position Position, skippedCount uint32) {
+	position = w.entries.Locate(next)
+	hasEntry := w.entries.FindEntry(next.Sequence) != nil
+	if w.last == nil {
+		if !hasEntry && position.Discontinuity > maxFirstDiscontinuity {
+			position.Discontinuity = getFirstDiscontinuity(next.Sequence.Epoch())
+		}
+		return position, 0
+	}
+	previous := w.locate(w.last)
+	switch {
+	case hasEntry || w.last.Sequence.Epoch() == next.Sequence.Epoch():
+	case w.last.isContinuedBy(next):
+		position = previous
+		position.Number = w.carryNumber(next)
+	case position.Discontinuity-previous.Discontinuity-1 >= maxProposedStep: // a fall wraps around
+		position.Discontinuity = previous.Discontinuity + 1
+	}
+	if next.IsOpaque {
+		return position, 0
+	}
+	if position.Discontinuity != previous.Discontinuity {
+		return w.startTimeline(next, position, startedAt), 0
+	}
+	position, skippedCount = w.closeSkip(next, position)
+	position = w.leaveRoomForFiller(next, position, startedAt)
+	mediaGap, captureGap := w.last.measureGapsTo(next)
+	listedGap := mediaGap + position.TimeShift - previous.TimeShift
+	// This shift makes the date continue the timestamps. Capture times may run ahead of those, but not behind.
+	if shift := max(previous.DateShift+listedGap-captureGap, 0); (shift - position.DateShift).Abs() > dateTolerance {
+		position.DateShift = shift.Truncate(time.Millisecond)
+	}
+	return position, skippedCount
+}
+
+// carryNumber returns the number of next if it is of the same input as w.last.
+func (w *Writer) carryNumber(next *Header) uint64 {
+	return w.locate(w.last).Number + next.Numbers.Sequence - w.last.Numbers.Sequence
+}
+
+// chooseFirstNumber is for a new decode timeline that begins at startedAt. It leaves a number for each second.
+func (w *Writer) chooseFirstNumber(startedAt time.Time) uint64 {
+	silence := max(startedAt.Sub(w.base.endedAt), 0)
+	if w.last.isLive {
+		silence += takeoverMargin
+	}
+	return max(w.locate(w.last).Number+1, w.locate(w.base).Number+uint64(silence/time.Second))
+}
+
+// startTimeline completes the position of a segment that follows a discontinuity.
+func (w *Writer) startTimeline(next *Header, position Position, startedAt time.Time) Position {
+	previous, base, silence := w.locate(w.last), w.locate(w.base), startedAt.Sub(w.base.endedAt)
+	fillerCount := w.base.countFiller(silence + timing.MaxSegmentDuration)
+	lowest, chosen := max(previous.Number, base.Number+fillerCount)+1, w.chooseFirstNumber(startedAt)
+	isListable := func(number uint64) bool { return number >= lowest && number <= max(chosen, lowest)+maxSpareCount }
+	if carried := w.carryNumber(next); w.IsContinuation && isListable(carried) {
+		position.Number = carried
+	} else if !isListable(position.Number) {
+		position.Number = max(chosen, lowest)
+	}
+	_, gapAfterLast := w.last.measureGapsTo(next)
+	_, gapAfterBase := w.base.measureGapsTo(next)
+	fillerDuration := time.Duration(fillerCount) * GetFillerDuration(w.base.Duration)
+	overlap := max(previous.DateShift-gapAfterLast, base.DateShift+fillerDuration-gapAfterBase)
+	if overlap > dateTolerance {
+		position.DateShift = max(overlap, base.DateShift+silence-gapAfterBase).Truncate(time.Millisecond)
+	}
+	return position
+}
+
+// closeSkip takes out the segments before next that were captured in less time than they last: those with which an
+// encoder has caught up. One filler marks them.
+func (w *Writer) closeSkip(next *Header, position Position) (closed Position, skippedCount uint32) {
+	previous := w.locate(w.last)
+	mediaGap, captureGap := w.last.measureGapsTo(next)
+	isSkip := position.Number > previous.Number+1 && position.TimeShift == previous.TimeShift &&
+		captureGap >= -dateTolerance && mediaGap-captureGap > dateTolerance
+	skippedCount = uint32(next.Sequence - max(w.last.Sequence+1, segment.NewSequence(next.Sequence.Epoch(), 0)))
+	if !isSkip {
+		return position, 0
+	}
+	gap := max(captureGap, ShortFillerDuration)
+	position.Number = min(position.Number, previous.Number+1+uint64((gap+time.Second-1)/time.Second))
+	position.TimeShift += (gap - mediaGap).Round(time.Millisecond)
+	return position, skippedCount
+}
+
+// leaveRoomForFiller moves a keyframe behind the filler that relays have listed during a pause of the input.
+func (w *Writer) leaveRoomForFiller(next *Header, position Position, startedAt time.Time) Position {
+	silence := startedAt.Sub(w.base.endedAt)
+	mediaGap, captureGap := w.base.measureGapsTo(next)
+	isPauseStated := captureGap-mediaGap >= time.Second
+	mayBeBacklog := !isPauseStated && w.chunkAt.Sub(w.silenceEndedAt) < backlogWindow
+	freeCount := position.Number - w.locate(w.base).Number - 1
+	fillerCount := w.base.countFiller(silence + timing.MaxSegmentDuration + arrivalMargin)
+	if !next.Independent || silence < minPause || mayBeBacklog || freeCount >= fillerCount {
+		return position
+	}
+	fillerDuration := GetFillerDuration(w.base.Duration)
+	addedCount := max(uint64((silence-fillerLag).Round(fillerDuration)/fillerDuration), fillerCount) - freeCount
+	addedTime := time.Duration(addedCount) * fillerDuration
+	if next.Sequence == w.last.Sequence+1 { // the timestamps may have advanced through the pause
+		statedGap, _ := w.last.measureGapsTo(next)
+		addedTime = max(addedTime-max(statedGap, 0), 0)
+	}
+	position.Number += addedCount
+	position.TimeShift += addedTime.Round(time.Millisecond)
+	return position
+}
