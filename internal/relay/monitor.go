@@ -53,6 +53,8 @@ func (r *relay) registerMonitoring(registerer prometheus.Registerer) {
 			return cmp.Or(report.Health, &topology.HealthReport{Factor: 1}).Factor
 		})
 	addGauge("viewers", "Attached viewers.", nil, func(report topology.Report) float64 { return float64(report.Viewers) })
+	addGauge("lowered_viewers", "Viewers below their rendition because relays were lost.", nil,
+		func(report topology.Report) float64 { return float64(report.LoweredViewers) })
 	addGauge("queued_viewers", "Estimated viewers in the queue.", nil, func(report topology.Report) float64 { return float64(report.QueuedViewers) })
 	addGauge("queued_broadcasters", "Estimated broadcasters in the queue.", nil, func(report topology.Report) float64 { return float64(report.QueuedBroadcasters) })
 	addGauge("encoders", "Connected RTMP and HTTP POST encoders, which a drain waits for.", nil, func(report topology.Report) float64 { return float64(report.Encoders) })

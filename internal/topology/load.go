@@ -23,6 +23,10 @@ type Report struct {
 	Refill      float64 `json:"refill,omitempty"`       // open to viewers that leave another relay's failover reserve; includes Free
 	ReserveUsed float64 `json:"reserve_used,omitempty"` // held by viewers in this relay's failover reserve
 	Deficit     float64 `json:"deficit,omitempty"`      // needed to raise every viewer to its requested rendition
+	// DisplacedRate is what viewers that have lost their relay still need at other relays, to resume or to be restored.
+	DisplacedRate float64 `json:"displaced_rate,omitempty"`
+	// LoweredViewers run below their rendition because of a loss of relays.
+	LoweredViewers int `json:"lowered_viewers,omitempty"`
 
 	QueuedRate         float64 `json:"queued_rate,omitempty"` // requested by clients that this relay queued for lack of relay capacity
 	QueuedViewers      int     `json:"queued_viewers,omitempty"`
@@ -149,7 +153,7 @@ type Loads struct {
 	// fresh sample: a uniform part, plus some of the receiver's region, of the central tier and of the free cloud relays.
 	Relays              []RelayLoad
 	QueuedRate          float64       // of the whole cluster
-	ReserveUsed, Refill float64       // sums of the Report fields over the whole cluster
+	ReserveUsed, Refill float64       // sums of the Report fields over the whole cluster, the first with DisplacedRate
 	ClusterTime         time.Time     // the median of the relays' clocks of tickets, as of ReceivedAt; zero if unknown
 	FreeCloudCount      int           // cloud relays with free capacity, of which Relays may list only some
 	NextCapacityIn      time.Duration // until the next cloud node is expected; 0 if none is booting

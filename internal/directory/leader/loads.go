@@ -60,7 +60,7 @@ func (t *Tracker) indexLoads(nodes []*state.Node, now time.Duration) {
 			continue
 		}
 		index.all = append(index.all, session)
-		index.reserveUsed += session.Report.ReserveUsed
+		index.reserveUsed += session.Report.ReserveUsed + session.Report.DisplacedRate
 		index.refill += session.Report.Refill
 		index.upgradeFree += session.Report.UpgradeFree
 		index.free += session.Report.Free

@@ -182,7 +182,7 @@ func (r *relayProcess) checkHLSLeaks() {
 
 // checkFailover follows the accept of a native viewer that had lost its connection.
 func (v *viewer) checkFailover(relay string, rendition int) {
-	if previous := max(v.rendition, v.grantedRendition); rendition > previous {
+	if previous := max(v.rendition, v.grantedRendition, v.partRendition); rendition > previous {
 		v.sim.addBreach(invariantFailover, "viewer-%d had rendition %d, and resumed at %s with %d", v.id, previous, relay, rendition)
 	}
 }

@@ -67,6 +67,8 @@ type invariantChecker struct {
 	ackCount, lateAckCount int
 	// allowedBacklog is the number of old segments that broadcasters may still hold; see checkBacklog.
 	allowedBacklog float64
+
+	displacedOrder displacedOrder
 }
 
 type syncedKey struct {
@@ -112,6 +114,7 @@ func (sim *simulation) checkInvariants() {
 	sim.checkDeletions()
 	sim.checkIntake()
 	sim.checkRefill()
+	sim.checkDisplacedOrder()
 	sim.checkLedgers()
 	sim.checkRecovery()
 	sim.checkShortageAcks()
@@ -171,7 +174,8 @@ func (sim *simulation) checkRefill() {
 	isDraining := slices.ContainsFunc(sim.nodes, func(n *node) bool { return n.isDraining && n.isUp() })
 	for _, n := range sim.nodes {
 		if n.relay != nil && n.isUp() && len(n.effects) == 0 && !isDraining {
-			used += n.relay.GetReport(false).ReserveUsed
+			report := n.relay.GetReport(false)
+			used += report.ReserveUsed + report.DisplacedRate
 		}
 	}
 	significant, count := significantReserveShare*sim.edges[0].description.EgressRate, len(c.reserveUsedRates)
@@ -190,7 +194,7 @@ func (sim *simulation) checkRefill() {
 		admitted += rate
 	}
 	if admitted >= slices.Max(c.reserveUsedRates[len(c.reserveUsedRates)-refillTimeS:]) {
-		sim.addBreach(invariantRefill, "viewers have been in the reserve for %d s and hold %.0f bytes/s, yet newcomers got %.0f bytes/s from %d to %d s ago",
+		sim.addBreach(invariantRefill, "viewers have been in the reserve or lowered for %d s and hold %.0f bytes/s, yet newcomers got %.0f bytes/s from %d to %d s ago",
 			len(c.reserveUsedRates), used, admitted, refillTimeS, refillTimeS-refillWindowS)
 	}
 }

@@ -35,6 +35,7 @@ func (v *viewer) noteAccept(relay string, rendition int, isHandoff bool) {
 	}
 	if !v.IsAdmitted {
 		sim.invariants.recordNewcomer(sim.Now(), sim.scenario.GetSegmentBytes(rendition))
+		sim.invariants.displacedOrder.recordAdmission(sim.Now(), v)
 	} else if isHandoff {
 		sim.statistics.ViewerHandoffCount++
 	}
@@ -48,7 +49,7 @@ func (v *viewer) noteAccept(relay string, rendition int, isHandoff bool) {
 
 func (v *viewer) noteSegment(source *node, sequence segment.Sequence, rendition, size int, capturedAt time.Time) {
 	sim := v.sim
-	v.rendition = rendition
+	v.rendition, v.partRendition = rendition, 0
 	if v.isMoved {
 		sim.recordRecovery(recoverySiteViewer, v.relay.host, v.host, size)
 	}
@@ -97,7 +98,7 @@ func (v *viewer) OnSegment(header *segment.Segment, size int) {
 
 // OnPart notes the rendition, since an upgrade can take effect with a segment that is never completed.
 func (v *viewer) OnPart(header *segment.Part, size int) {
-	v.rendition = int(header.Rendition)
+	v.rendition, v.partRendition = int(header.Rendition), int(header.Rendition)
 	v.Viewer.OnPart(header, size)
 }
 

@@ -25,6 +25,8 @@ type Statistics struct {
 	SlowestDrain time.Duration
 	// LoweredCounts has, for each second, the admitted viewers that run below their requested rendition.
 	LoweredCounts []int
+	// UnrestoredCounts has, for each second, the viewers that run below a rendition that their session has had.
+	UnrestoredCounts []int
 	// SiteLoads has each second's load of the site's uplink, if that is limited.
 	SiteLoads []LinkLoad
 
@@ -40,12 +42,20 @@ func (s *Statistics) recordWait(wait time.Duration, isServed bool) {
 
 // takeSample runs at the end of every second.
 func (sim *simulation) takeSample() {
-	s, loweredCount := &sim.statistics, 0
+	s, loweredCount, unrestoredCount := &sim.statistics, 0, 0
 	for _, v := range sim.viewers {
-		if v.IsAdmitted && v.rendition < int(v.planned.Rendition) {
+		if !v.IsAdmitted {
+			continue
+		}
+		v.highestRendition = max(v.highestRendition, v.rendition)
+		if v.rendition < v.highestRendition {
+			unrestoredCount++
+		}
+		if v.rendition < int(v.planned.Rendition) {
 			loweredCount++
 		}
 	}
+	s.UnrestoredCounts = append(s.UnrestoredCounts, unrestoredCount)
 	s.LoweredCounts, s.LaunchCount = append(s.LoweredCounts, loweredCount), 0
 	for _, entry := range sim.ledger.Entries() {
 		if !entry.Initial {

@@ -37,7 +37,10 @@ type viewer struct {
 	// rendition is that of the latest segment, and grantedRendition that of a native viewer's latest session record.
 	rendition, grantedRendition int
 	grantedEpoch                uint32 // of that record
-	wasRefused                  bool
+	highestRendition            int    // at any sample of the statistics
+	// partRendition is that of the segment that the viewer has in part, or 0. A lowered viewer first finishes it.
+	partRendition int
+	wasRefused    bool
 	// isResuming holds from the loss of a connection to the next accept.
 	isResuming bool
 	// isMoved: the viewer has left a relay outside the site since its admission.
@@ -160,5 +163,6 @@ func (v *viewer) endSession(departure time.Duration, isUnclean bool, restartAt t
 	v.process.Kill(isUnclean)
 	v.player, v.agent, v.sockets = nil, nil, nil
 	v.Viewer, v.service = recording.Viewer{}, service{}
+	v.highestRendition, v.partRendition = 0, 0
 	v.sim.Schedule(restartAt, v.startSession)
 }

@@ -81,9 +81,9 @@ func (c *Controller) getFree(priority ledger.Priority) float64 {
 	if !addedViewerLoad.Has(priority) {
 		return free - heldRate
 	}
-	// Subscriptions take nothing from the limit on viewers.
-	free = min(free, c.getFreeViewerRate(priority)+c.ledger.SumHolds(ledger.HoldEndedSubscriptions)) - heldRate
-	free = min(free, c.getSiteFree(priority))
+	// The hold for subscriptions takes nothing from the limits on viewers.
+	viewerFree := min(c.getFreeViewerRate(priority), c.getSiteFree(priority))
+	free = min(free, viewerFree+c.ledger.SumHolds(ledger.HoldEndedSubscriptions)) - heldRate
 	if c.ledger.IsLate() {
 		return min(free, 0)
 	}

@@ -108,6 +108,7 @@ func (c *Controller) SetView(view *topology.View) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	k := &c.cluster
+	c.observeView(view)
 	k.removeChangedPeers(view)
 	var links ledger.Links
 	for _, node := range view.Nodes {
@@ -182,21 +183,28 @@ func (c *Controller) setLoads(loads *topology.Loads) {
 	senders := k.countSenders(loads)
 	c.fillPools(loads, senders)
 	c.setBudgets(loads, senders)
+	c.observeCapacity(loads)
 	c.renewHolds()
+}
+
+// listHintedPools returns the pools that fillPools fills.
+func (k *cluster) listHintedPools() []*pool {
+	pools := []*pool{
+		&k.drain, &k.rebalance, &k.refill, &k.resume, &k.outsideSite, &k.outsideDrain, &k.centralDrain, &k.unreserved,
+	}
+	for index := range k.spill {
+		pools = append(pools, &k.spill[index])
+	}
+	for index := range k.gateways {
+		pools = append(pools, &k.gateways[index])
+	}
+	return pools
 }
 
 // fillPools weighs the peers that loads lists.
 func (c *Controller) fillPools(loads *topology.Loads, senders senderCounts) {
 	k := &c.cluster
-	for index := range k.spill {
-		k.spill[index].reset()
-	}
-	for index := range k.gateways {
-		k.gateways[index].reset()
-	}
-	for _, p := range [...]*pool{
-		&k.drain, &k.rebalance, &k.refill, &k.resume, &k.outsideSite, &k.outsideDrain, &k.centralDrain, &k.unreserved,
-	} {
+	for _, p := range k.listHintedPools() {
 		p.reset()
 	}
 	for _, p := range k.peers {
@@ -204,7 +212,7 @@ func (c *Controller) fillPools(loads *topology.Loads, senders senderCounts) {
 	}
 	for _, load := range loads.Relays {
 		p := k.peersByID[load.NodeID]
-		if p == nil {
+		if p == nil || c.loss.isSuspect(p) {
 			continue
 		}
 		p.hasLoad, p.reserveFree = true, load.ReserveFree
@@ -308,6 +316,7 @@ func (c *Controller) refreshStaleLoads(now time.Time) {
 	}
 	// Backdated, so that the assumption is renewed every second.
 	loads := topology.Loads{ReceivedAt: now.Add(time.Second - staleLoadsAge)}
+	loads.Refill = max(c.ledger.GetFree(ledger.PriorityBalance), 0) * float64(len(c.cluster.peers)+1)
 	for _, p := range c.cluster.peers {
 		free := assumedFreeShare * p.EgressRate
 		loads.Relays = append(loads.Relays, topology.RelayLoad{NodeID: p.ID, Free: free, ReserveFree: free + p.getReserve()})

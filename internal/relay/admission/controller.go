@@ -72,6 +72,7 @@ type Controller struct {
 
 	forecast   forecast
 	refill     refill
+	loss       lossDetector
 	unanswered unansweredMeter
 	tickets    ticketHistory
 	starts     startSchedule
@@ -93,6 +94,7 @@ func NewController(self topology.Node, settings Settings, seed uint64) *Controll
 		self: self, settings: settings, random: rand.New(rand.NewPCG(seed, 0)), ledger: ledger.New(self),
 		selfHash: topology.HashString(self.ID), audiences: audienceEstimator{sessionDuration: initialSessionDuration},
 		site: sitelink.NewShare(sitelink.Config{DeclaredRate: settings.SiteRate, RelayRate: self.EgressRate}),
+		loss: lossDetector{suspects: failedRelays{}, lostRelays: failedRelays{}},
 	}
 	c.health.monitor = healthscore.NewMonitor(TickInterval)
 	c.health.avoidedIDs.Store(&IDSet{})
@@ -165,6 +167,7 @@ func (c *Controller) Tick(now time.Time, evidence *ledger.Evidence) ledger.Estim
 	c.audiences.arrivals.decay(elapsed, c.audiences.sessionDuration)
 	c.refreshStaleLoads(now)
 	c.refill.advance()
+	c.loss.advance(now, elapsed)
 	c.starts.advance(now, c.getSpareRate())
 	c.tickets.advance(now)
 	c.advanceForecast(elapsed)
@@ -192,6 +195,7 @@ func (c *Controller) FillReport(report *topology.Report) {
 	report.ParentRate = c.ledger.GetTotal(ledger.KindSubscriptions).Rate
 	report.Deficit = max(viewers.Deficit, 0)
 	report.Viewers = c.ledger.GetTotal(ledger.KindViewer, ledger.KindHLS).Count
+	report.LoweredViewers = viewers.LoweredCount
 	report.ResumeCount = c.resumeCount
 	report.Broadcasters = c.ledger.GetTotal(ledger.KindSeller).Count
 	report.Encoders = c.ledger.GetTotal(ledger.KindEncoder).Count
@@ -209,11 +213,12 @@ func (c *Controller) FillReport(report *topology.Report) {
 	report.UpgradeFree = max(c.getFree(ledger.PriorityUpgrade), 0)
 	report.Free = c.getAdvertisedCapacity()
 	report.ReserveUsed = c.getReserveUsed()
+	report.DisplacedRate = c.queue.total.displacedRate + c.getRestoreShortfall()
 	if !c.health.monitor.IsSteady(c.tickedAt) { // the remaining fields draw moves
 		return
 	}
 	report.ReserveFree = max(c.getFree(ledger.PriorityResume), 0)
-	report.Refill = max(c.getFree(ledger.PriorityBalance), 0)
+	report.Refill = max(c.getFree(ledger.PriorityBalance)-viewers.LoweredRate, 0)
 	report.Spare = min(max(c.getFree(ledger.PriorityUpgrade)-viewers.Deficit, 0), report.Free)
 	if c.ledger.GetRedirectRate() >= minTransferCount {
 		report.ServedWait = c.findServedWait(spareRetryRate)

@@ -12,7 +12,6 @@ import (
 	"github.com/vokalo-live/vokalo/internal/healthscore"
 	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 	"github.com/vokalo-live/vokalo/internal/topology"
-	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
 const (
@@ -81,9 +80,7 @@ func (c *Controller) applyHealthFactor() {
 
 // recordFailover counts an admitted client against the relay that it has left, unless that relay still served it.
 func (c *Controller) recordFailover(client *Client) {
-	hasLostRelay := client.Handoff == "" && !client.Displaced || client.Handoff == wire.HandoffUpstreamLost
-	isFromPeer := client.Previous != 0 && client.Previous != c.GetTag()
-	if client.Resume && hasLostRelay && isFromPeer && c.health.failovers[0] != nil {
+	if client.Resume && c.hasLostRelay(client) && c.health.failovers[0] != nil {
 		c.health.failovers[0][client.Previous]++
 	}
 }
@@ -118,7 +115,7 @@ func (c *Controller) isHealthyEnough(now time.Time, client *Client) bool {
 	monitor := c.health.monitor
 	isWithinFactor := monitor.GetFactor() == 1 || c.ledger.ScaleFree(c.getFree(ledger.PriorityDrain)) > 0
 	switch {
-	case client.Handoff != "" && client.Handoff != wire.HandoffUpstreamLost:
+	case !client.isUnserved():
 		return isWithinFactor && monitor.IsSteady(now)
 	case isWithinFactor, monitor.MayExceedFactor(), c.isLastHop(*client), client.Previous == c.GetTag():
 		return true

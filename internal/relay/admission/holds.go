@@ -17,6 +17,7 @@ func (c *Controller) renewHolds() {
 	c.renewRefillHold()
 	c.renewIntakeHold()
 	c.renewDemandHold()
+	c.renewDisplacedHold()
 }
 
 // renewSubscriptionHold expects the subscriptions that have ended back: what a failure frees is not free.

@@ -69,7 +69,11 @@ func (c *Controller) getOverload() float64 {
 	if isAdmissionDisabled || c.ledger.GetFree(ledger.PriorityLastResort) >= 0 {
 		return 0
 	}
-	return c.ledger.GetExcess()
+	excess := c.ledger.GetExcess()
+	if c.loss.isLargeLoss(c.tickedAt) && excess < c.ledger.GetReserved() { // the others' reserves are full too
+		return -c.ledger.GetFree(ledger.PriorityLastResort)
+	}
+	return excess
 }
 
 // PlanMoves returns the clients that should move now, as far as other relays have capacity.
@@ -149,7 +153,7 @@ func (c *Controller) getViewerSurplus() demand {
 	}
 	surplus := demand{reason: wire.HandoffRebalance, isForBalance: true}
 	if c.cluster.refill.budget > 0 {
-		surplus.rate = c.getReserveUsed()
+		surplus.rate = c.getReserveUsed() + c.getRestoreShortfall()
 	}
 	switch viewers := c.ledger.GetViewerTotal(); {
 	case c.cluster.rebalance.budget <= 0:

@@ -3,6 +3,7 @@ package admission
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sort"
 )
 
@@ -25,6 +26,21 @@ func (p *pool) reset() { p.peers, p.totals, p.budget = p.peers[:0], p.totals[:0]
 func (p *pool) add(member *peer, weight float64) {
 	if weight > 0 {
 		p.peers, p.totals = append(p.peers, member), append(p.totals, p.getTotal()+weight)
+	}
+}
+
+func (p *pool) remove(member *peer) {
+	index := slices.Index(p.peers, member)
+	if index < 0 {
+		return
+	}
+	weight := p.totals[index]
+	if index > 0 {
+		weight -= p.totals[index-1]
+	}
+	p.peers, p.totals = slices.Delete(p.peers, index, index+1), slices.Delete(p.totals, index, index+1)
+	for ; index < len(p.totals); index++ {
+		p.totals[index] -= weight
 	}
 }
 

@@ -24,11 +24,16 @@ const (
 type queueSize struct {
 	rate                          float64
 	viewerCount, broadcasterCount int
+	// The part of rate and viewerCount that had been admitted, and has lost its relay.
+	displacedRate  float64
+	displacedCount int
 }
 
 func (s *queueSize) add(other queueSize, sign int) {
 	s.rate += float64(sign) * other.rate
 	s.viewerCount += sign * other.viewerCount
+	s.displacedRate += float64(sign) * other.displacedRate
+	s.displacedCount += sign * other.displacedCount
 	s.broadcasterCount += sign * other.broadcasterCount
 }
 
@@ -109,6 +114,9 @@ func (q *queue) advance(now time.Time, elapsed time.Duration) {
 	if q.total.viewerCount+q.total.broadcasterCount == 0 {
 		q.total.rate = 0 // discard rounding errors
 	}
+	if q.total.displacedCount == 0 {
+		q.total.displacedRate = 0
+	}
 }
 
 // drawQueueTarget returns another relay for a client to wait at, or nil. A relay keeps the clients whose retries it can
@@ -124,15 +132,20 @@ func (c *Controller) drawQueueTarget() *peer {
 
 // enqueue refuses a client, and counts it until its hinted retry.
 func (c *Controller) enqueue(now time.Time, size queueSize, client Client) Decision {
+	hint := c.addToQueue(size, c.queue.total.viewerCount+c.queue.total.broadcasterCount)
+	return Decision{Action: Queue, RetryAfter: hint, EstimatedWait: c.estimateWait(now, client, hint)}
+}
+
+// addToQueue returns a retry hint at which the relay can afford the retries of waitingCount clients.
+func (c *Controller) addToQueue(size queueSize, waitingCount int) (hint time.Duration) {
 	q := &c.queue
-	count := float64(q.total.viewerCount + q.total.broadcasterCount)
-	hint := min(minRetryAfter+time.Duration(count/c.getRefusalRate()*float64(time.Second)), maxRetryAfter)
+	hint = min(minRetryAfter+time.Duration(float64(waitingCount)/c.getRefusalRate()*float64(time.Second)), maxRetryAfter)
 	hint = time.Duration(float64(hint) * (0.75 + 0.5*c.random.Float64())).Round(time.Millisecond)
 
 	q.wheel[(q.position+int((hint+TickInterval/2)/TickInterval))%wheelSize].add(size, 1)
 	q.total.add(size, 1)
 	c.renewDemandHold()
-	return Decision{Action: Queue, RetryAfter: hint, EstimatedWait: c.estimateWait(now, client, hint)}
+	return hint
 }
 
 // repeatRefusal answers a retry that came before its hint. The client is already counted in some relay's queue.

@@ -76,7 +76,7 @@ func (c *Controller) getRefillHold() float64 {
 // planRefill sets what this relay withholds for the others' reserves, in proportion to its free capacity, and what it
 // may send from its own. loads lists sampleCount of the cluster's relayCount relays.
 func (c *Controller) planRefill(loads *topology.Loads, sampleCount, relayCount float64) {
-	share, used := 1/relayCount, c.getReserveUsed()
+	share, used := 1/relayCount, c.getReserveUsed()+c.getRestoreShortfall()
 	// What is only held back for now, as while writes are late, may be free again before the next hint.
 	if free := c.ledger.GetFree(ledger.PriorityBalance); free > 0 {
 		share = max(share, free/max(loads.Refill, free))

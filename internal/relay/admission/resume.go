@@ -9,32 +9,25 @@ import (
 )
 
 func (c *Controller) admitResumingViewer(now time.Time, request *ViewerRequest) Decision {
-	// The reserve is for what the viewer already has. More is an upgrade, which one without AcceptLower gets at once if it fits.
-	rendition := min(request.Current, request.Requested)
-	isRequestedAvailable := !request.Unavailable.Has(request.Requested)
-	if rendition < request.Requested && !request.AcceptLower && isRequestedAvailable && c.fits(ledger.PriorityUpgrade, c.getCost(request, request.Requested)) {
-		rendition = request.Requested
-	}
+	rendition := c.selectResumeRendition(now, request)
 	cost := c.getCost(request, rendition)
 	if request.Handoff == wire.HandoffRebalance {
 		// It is moved in order to be upgraded, at a keyframe, which the new relay waits for like any upgrade.
 		cost = c.getCost(request, request.Requested)
 	}
-	priority := c.getResumePriority(request.Client, ledger.KindViewer)
-	var fits bool
+	size, priority := queueSize{rate: cost.Rate, viewerCount: 1}, c.getResumePriority(request.Client, ledger.KindViewer)
 	switch {
-	case request.Handoff == wire.HandoffRebalance && !isRequestedAvailable:
-	case request.ReplacesSession:
-		fits = c.ledger.GetFree(ledger.PriorityLastResort) >= 0
-	case request.Entry != nil:
-		fits = c.fitsChange(priority, request.Entry.Cost, cost)
+	case !c.acceptsResume(now, request.Client):
+		return c.refuseResume(now, request.Client, size)
+	case c.fitsResume(request, priority, cost):
+	case priority == ledger.PriorityResume && request.isUnserved() && c.loss.isLargeLoss(now):
+		if refusal, isRefused := c.screenInLargeLoss(now, request, cost); isRefused {
+			return refusal
+		}
 	default:
-		fits = c.fits(priority, cost)
+		return c.refuseResume(now, request.Client, size)
 	}
-	switch {
-	case !fits || !c.acceptsResume(now, request.Client):
-		return c.refuseResume(now, request.Client, queueSize{rate: cost.Rate, viewerCount: 1})
-	case request.Rates == nil:
+	if request.Rates == nil {
 		return Decision{Action: Subscribe}
 	}
 	c.forecast.lastDemand += request.Rates[request.Requested] // a viewer that moves is no growth in demand
@@ -42,7 +35,50 @@ func (c *Controller) admitResumingViewer(now time.Time, request *ViewerRequest) 
 		c.resumeCount++
 		c.recordFailover(&request.Client)
 	}
-	return c.reserveViewer(now, request, rendition)
+	decision := c.reserveViewer(now, request, rendition)
+	if decision.Entry.IsLowered {
+		c.renewDisplacedHold()
+	}
+	return decision
+}
+
+func (c *Controller) fitsResume(request *ViewerRequest, priority ledger.Priority, cost ledger.Cost) bool {
+	switch {
+	case request.Handoff == wire.HandoffRebalance && request.Unavailable.Has(request.Requested):
+		return false
+	case request.ReplacesSession:
+		return c.ledger.GetFree(ledger.PriorityLastResort) >= 0
+	case request.Entry != nil:
+		return c.fitsChange(priority, request.Entry.Cost, cost)
+	}
+	return c.fits(priority, cost)
+}
+
+// isUnserved reports whether an admitted client gets no media at its own relay.
+func (c *Client) isUnserved() bool { return c.Handoff == "" || c.Handoff == wire.HandoffUpstreamLost }
+
+// selectResumeRendition returns what the viewer already has, which is all that the reserve is for. A large loss lowers
+// that, and then sets request.Cost.IsLowered. One without AcceptLower gets its requested rendition if an upgrade fits.
+func (c *Controller) selectResumeRendition(now time.Time, request *ViewerRequest) int {
+	current := min(request.Current, request.Requested)
+	isDisplaced := false
+	if request.Cost.Kind == ledger.KindViewer && c.hasLostRelay(&request.Client) { // for HLS, see RecordFailover
+		if !request.IsRepeated {
+			isCertain := request.Handoff == ""
+			c.observeFailover(failover{at: now, previous: request.Previous, hops: request.Hops, isCertain: isCertain})
+		}
+		isDisplaced = c.isDisplaced(now, request.Previous)
+	}
+	switch {
+	case request.AcceptLower && isDisplaced && current > 0 && !request.ReplacesSession:
+		request.Cost.IsLowered = true
+		return 0
+	case request.AcceptLower, current == request.Requested, request.Unavailable.Has(request.Requested):
+		return current
+	case c.fits(ledger.PriorityUpgrade, c.getCost(request, request.Requested)):
+		return request.Requested
+	}
+	return current
 }
 
 // acceptsResume reports whether an admitted client may come here if it fits.
@@ -80,6 +116,9 @@ func (c *Controller) refuseResume(now time.Time, client Client, size queueSize) 
 	case client.Handoff == wire.HandoffRebalance, client.Handoff == wire.HandoffDrain:
 		return Decision{Action: Decline, RetryAfter: declineRetryAfter}
 	case c.isLastHop(client) && c.accepting && client.Handoff == "":
+		if size.viewerCount > 0 && !client.Displaced {
+			return c.enqueueDisplaced(now, size)
+		}
 		return c.enqueue(now, size, Client{})
 	}
 	if size.viewerCount > 0 && client.Handoff != wire.HandoffOverload {

@@ -47,8 +47,7 @@ func (c *Core) Tick(now time.Time, observed *Observations) ledger.Estimates {
 
 	c.Admission.SetSilentPeers(c.Upstream.ListUnhealthySources())
 	isLeaving := isDraining || c.state == topology.StateSealed
-	hasDeficit := c.Admission.GetTotal(ledger.KindViewer).Deficit > 0
-	if hasDeficit && c.Admission.GetFree(ledger.PriorityUpgrade) > 0 {
+	if c.Admission.HasCapacityForUpgrades() {
 		c.Edge.UpgradeViewers()
 	}
 	for _, move := range c.Admission.PlanMoves(now, isLeaving) {

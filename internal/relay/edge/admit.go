@@ -66,6 +66,7 @@ type Join struct {
 	sessionID   uint64
 	ticket      auth.Ticket // of the request, or zero
 	ticketEpoch uint16
+	isLowered   bool              // according to its ticket
 	tokenErr    error             // set if only its queue ticket excuses its expired token
 	broadcast   segment.Broadcast // that query's rendition indexes refer to
 }
@@ -183,7 +184,7 @@ func (c *Core) authenticate(join *Join, now time.Time) error {
 			query.Resume, query.Handoff = true, request.Handoff
 			query.Displaced = ticket.Kind == auth.TicketDisplaced
 			join.sessionID, query.Previous = splitSession(ticket.Session)
-			join.ticketEpoch = ticket.Epoch
+			join.ticketEpoch, join.isLowered = ticket.Epoch, ticket.Session&loweredBit != 0
 			query.ReplacesSession = join.Price == nil && c.isAttached(join.sessionID)
 			return nil
 		case ticket.Kind != auth.TicketQueue:
@@ -202,9 +203,13 @@ func (c *Core) authenticate(join *Join, now time.Time) error {
 	return err
 }
 
+// loweredBit of a resume ticket's auth.Ticket.Session is ledger.Cost.IsLowered. Older tickets have a random bit there,
+// which can only bring an upgrade forward.
+const loweredBit = admission.TagMask + 1
+
 // splitSession decodes the auth.Ticket.Session of a resume ticket, whose low bits name its issuer.
 func splitSession(value uint64) (sessionID uint64, issuer admission.Tag) {
-	return value &^ admission.TagMask, admission.Tag(value & admission.TagMask)
+	return value &^ (admission.TagMask | loweredBit), admission.Tag(value & admission.TagMask)
 }
 
 // refuseUnknownStream gives a viewer with a token a ticket, so that its wait for the seller outlasts the token. The
@@ -243,7 +248,7 @@ func (c *Core) checkStatus(join *Join, status *wire.Status) Outcome {
 		query.Cost, query.Rates = join.Price(join.broadcast.Renditions)
 		return Outcome{}
 	}
-	query.Cost = ledger.Cost{Kind: ledger.KindViewer}
+	query.Cost = ledger.Cost{Kind: ledger.KindViewer, IsLowered: join.isLowered && request.AcceptLower}
 	if request.Parts {
 		query.Cost.WriteRate = partWriteRate
 	}

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
-	"github.com/vokalo-live/vokalo/internal/relay/ledger"
+	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -32,7 +32,7 @@ func (c *Core) UpgradeViewers() {
 			if s.rendition >= s.requested || s.isLeaving(now) || GetUnavailableRenditions(c.Upstream, c.Table, s.stream).Has(s.requested) {
 				continue
 			}
-			if c.Admission.TryChange(now, s.entry, s.entry.Upgrade(), ledger.PriorityUpgrade) {
+			if c.Admission.TryChange(now, s.entry, s.entry.Upgrade(), admission.GetUpgradePriority(s.entry)) {
 				s.rendition = s.requested
 				s.connection.Upgrade(uint8(s.rendition))
 				c.metrics.upgrades.Inc()

@@ -85,6 +85,7 @@ func (s *Session) NewAttachment(
 		Epoch: acceptance.Broadcast.Epoch, Rendition: uint8(acceptance.Rendition), Resumed: acceptance.Resumed,
 		Parts: s.hasParts, After: request.After, PartCount: request.PartCount,
 		PartRendition: uint8(request.Current), PartChecksum: request.PartChecksum,
+		IsLowered: s.entry.IsLowered && request.Current <= s.requested,
 	}
 }
 
@@ -146,6 +147,9 @@ func (s *Session) describeClosing(reason fanout.CloseReason) diagnosis.Closing {
 func (s *Session) newRecord(kind auth.TicketKind, rendition int) wire.Session {
 	s.recordAt = s.core.now()
 	value := s.id | uint64(s.core.Admission.GetTag()) // see splitSession
+	if s.entry.IsLowered {
+		value |= loweredBit
+	}
 	ticket := auth.Ticket{Kind: kind, NotBefore: s.recordAt, Session: value, Epoch: uint16(s.broadcast.Epoch)}
 	return wire.Session{
 		ID: strconv.FormatUint(s.id, 16), Broadcast: s.broadcast, Rendition: rendition, Fallbacks: s.fallbacks,

@@ -21,6 +21,8 @@ type Attachment struct {
 	Epoch     uint32 // of the ladder that Rendition is an index into
 	Rendition uint8
 	Resumed   bool
+	// IsLowered says that the viewer has not chosen a Rendition below PartRendition, and so finishes that segment first.
+	IsLowered bool
 	// Parts says that the viewer is sent parts. Its position is after segment After, and after PartCount parts of the
 	// next, which are of rendition PartRendition and end with PartChecksum.
 	Parts         bool
@@ -56,8 +58,8 @@ func (w *Worker) Attach(a Attachment) *Viewer {
 	}
 	if a.Parts && a.PartCount > 0 {
 		v.cursor.partCount, v.cursor.partRendition, v.cursor.partChecksum = a.PartCount, a.PartRendition, a.PartChecksum
-		if (a.After + 1).Epoch() >= a.Epoch {
-			rendition = min(rendition, a.PartRendition) // a segment is finished in the rendition that it began in
+		if (a.After+1).Epoch() >= a.Epoch && (a.IsLowered || a.PartRendition < rendition) {
+			rendition = a.PartRendition // a segment is finished in the rendition that it began in
 		}
 	}
 	f.acquireGroup(rendition, a.Parts, after).insert(v, now)

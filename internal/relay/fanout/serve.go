@@ -92,11 +92,19 @@ func (v *Viewer) selectNext(now time.Time) step {
 	} else if v.epoch < v.feed.status.Broadcast.Epoch {
 		return next
 	}
-	if v.upgrade != nil && next.entry != nil && next.firstPart == 0 && next.entry.Independent && len(v.upgrade.window) > 0 {
+	if v.upgrade != nil && v.canChangeRendition(next) {
 		v.completeUpgrade(now)
 		return v.cursor.selectNext(v.group.window, now)
 	}
 	return next
+}
+
+// canChangeRendition needs v.upgrade. A lower rendition waits for no keyframe, since the higher one is not reserved.
+func (v *Viewer) canChangeRendition(next step) bool {
+	if v.upgrade.rendition < v.group.rendition {
+		return v.cursor.partCount == 0 || next.entry != nil && next.firstPart == 0
+	}
+	return next.entry != nil && next.firstPart == 0 && next.entry.Independent && len(v.upgrade.window) > 0
 }
 
 // getBacklogLimit returns the argument of delivery.Exchange.IsBacklogAbove.

@@ -38,6 +38,8 @@ type exchange struct {
 	isHead     bool
 	session    *session // kept for a connection's next request
 	receivedAt instant
+	// isAwaitingCapacity is set by awaitPlacement.
+	isAwaitingCapacity bool
 	// While there is no answer, call answer again when waitsFor is replaced or at deadline.
 	waitsFor *snapshot
 	deadline instant
@@ -75,7 +77,7 @@ func (s *Server) begin(e *exchange, r request, isHead bool, now instant) *respon
 	current.activeAt.Store(int64(now))
 	current.cancelledAt.Store(0)
 	if r.kind == resourcePlaylist && now-instant(current.listedAt.Swap(int64(now))) > reservationTimeout {
-		s.takeOverPlaylists(current, r.sessionName, now)
+		s.takeOverPlaylists(e, now)
 	}
 	return s.answer(e, now)
 }
@@ -129,7 +131,7 @@ func (s *Server) answerMedia(e *exchange, now instant) *response {
 				return nil
 			}
 		}
-		if refusal := s.checkPlacement(e, now); refusal != nil {
+		if refusal, isPlaced := s.awaitPlacement(e, now); !isPlaced {
 			return refusal
 		}
 	} else if !isInit && !e.isHead {
@@ -206,7 +208,7 @@ func (s *Server) checkPlacement(e *exchange, now instant) *response {
 	// A request that was redirected here is decided anew, or two relays could keep naming each other.
 	// So is one that comes again: its target has failed.
 	isForwarded := p.node != nil && e.hopCount == 0 && !current.wasRedirected(e.name) &&
-		s.getRelayIndex().isUsable(p.node)
+		s.isUsableTarget(p.node)
 	if isForwarded && now-instant(current.forwardedSince.Load()) > maxForwardingTime {
 		if redirect := s.redirectToHolder(e, now); redirect != nil {
 			return redirect
@@ -229,7 +231,7 @@ func (s *Server) checkPlacement(e *exchange, now instant) *response {
 		current.fetchedAt.Store(int64(now))
 		return nil
 	case p.node == nil || e.hopCount >= maxHopCount:
-		return newUnavailableResponse("no relay has capacity for the session")
+		return noCapacityResponse
 	}
 	current.mutex.Lock()
 	current.redirected = e.name

@@ -88,6 +88,7 @@ func (s *Server) parseJoin(x *delivery.Exchange, stream, rawQuery string) (j *jo
 	} else if player != "" {
 		return j, fmt.Errorf("player is %.20q, expected basic or no value", player)
 	}
+	j.claim.acceptsLower = j.AcceptLower && j.claim.canFailOver // no other player could be restored
 	// A native viewer's ticket is for one connection, which a resume replaces. Each HLS join would add a session.
 	ticket, _ := s.Keys.VerifyTicket(j.Ticket, stream, s.Now()) // admission refuses an invalid one
 	if ticket.Kind == auth.TicketResume || ticket.Kind == auth.TicketDisplaced {

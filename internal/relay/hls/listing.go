@@ -130,7 +130,7 @@ func (e *exchange) answerEmptyPlaylist(now instant) *response {
 // getUsablePlacement first moves a session whose segments are at a relay that is draining or has failed. That relay
 // seals at once unless the player has already reached it, so no further URI may name it.
 func (s *Server) getUsablePlacement(current *session, now instant) *placement {
-	if p := current.placement.Load(); p.node == nil || s.getRelayIndex().isUsable(p.node) {
+	if p := current.placement.Load(); p.node == nil || s.isUsableTarget(p.node) {
 		return p
 	}
 	s.mutex.Lock()

@@ -183,6 +183,7 @@ func (s *session) computePlaylistCost(isListing bool) ledger.Cost {
 	cost := ledger.Cost{Rate: budget.ComputeHLSPlaylistCost(s.claim.getMode()), WriteRate: s.claim.getRequestRate() / 2}
 	if p.node != nil && p.Ceiling < s.claim.requested {
 		cost.Deficit = s.getCost(s.claim.requested) - s.getCost(p.Ceiling)
+		cost.IsLowered = s.isLowered
 	}
 	return cost
 }

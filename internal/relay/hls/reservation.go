@@ -61,6 +61,7 @@ func (s *session) computeCost(broadcast *segment.Broadcast, ceiling int) ledger.
 		requested = s.claim.requested
 	}
 	cost, rates := s.price(broadcast)
+	cost.IsLowered = s.isLowered
 	return cost.Reprice(rates, ceiling, requested)
 }
 
@@ -83,18 +84,24 @@ func (s *Server) isRequestedUnavailable(current *session) bool {
 }
 
 // mayUpgrade reports whether a session with the variants up to ceiling may now be given the requested one.
+// Lowered viewers are restored first.
 func (s *Server) mayUpgrade(current *session, ceiling int) bool {
-	return ceiling < s.getUpgradeCeiling(current.claim) && !s.isRequestedUnavailable(current)
+	if ceiling >= s.getUpgradeCeiling(current.claim) || s.isRequestedUnavailable(current) {
+		return false
+	}
+	viewers := s.Admission.GetTotal(ledger.KindViewer, ledger.KindHLS, ledger.KindPlaylist)
+	return current.isLowered || viewers.LoweredCount == 0
 }
 
 // takeOverPlaylists is called, without Server.mutex, when a player begins to take its playlists from this relay. What the
 // relay knew of the session may be from before an upgrade elsewhere.
-func (s *Server) takeOverPlaylists(current *session, name sessionName, now instant) {
-	ceiling := s.getOwedCeiling(current.claim)
+func (s *Server) takeOverPlaylists(e *exchange, now instant) {
+	current, ceiling := e.session, s.getOwedCeiling(e.session.claim)
+	isLowered := s.tryLower(e)
 	current.mutex.Lock()
-	current.holders, current.voucher = strings.Clone(name.holders), strings.Clone(name.voucher)
-	if ceiling > current.claim.granted {
-		// The player may have the first parts of a segment in a lower rendition. The next playlist sets the number.
+	current.holders, current.voucher = strings.Clone(e.holders), strings.Clone(e.voucher)
+	if ceiling > current.claim.granted || current.claim.acceptsLower && !s.isNewcomer(e) {
+		// The player may have the first parts of a segment in another rendition. The next playlist sets the number.
 		current.firstPartedNumber = math.MaxUint64
 	}
 	current.mutex.Unlock()
@@ -103,7 +110,7 @@ func (s *Server) takeOverPlaylists(current *session, name sessionName, now insta
 	s.removeUnlisted(current)
 	p := current.placement.Load()
 	switch {
-	case ceiling <= p.Ceiling, current.isRemoved.Load():
+	case isLowered, ceiling <= p.Ceiling, current.isRemoved.Load():
 	case p.node != nil:
 		s.placeAt(current, p.node, ceiling)
 	case p.isReserved && s.tryReprice(current, ceiling, ledger.PriorityResume, now):
@@ -151,8 +158,12 @@ func (s *Server) placeHere(current *session) {
 func (s *Server) placeNewSession(current *session, r *request) {
 	switch node := s.getRelayIndex().nodesByHash[r.segmentRelay]; {
 	case r.kind == resourceMedia && (r.name.Kind != playlist.KindInit || r.holders == ""):
-		// The request's variant is the one that the holder of the playlist has chosen.
-		s.placeSession(current, placement{Destination: playlist.Destination{Ceiling: current.claim.granted}})
+		// The request's variant is the one that the holder of the playlist has chosen, and perhaps lowered.
+		ceiling := current.claim.granted
+		if current.claim.acceptsLower {
+			ceiling = 0
+		}
+		s.placeSession(current, placement{Destination: playlist.Destination{Ceiling: ceiling}})
 	case node != nil && node.ID != s.Self.ID && node.IsUsable():
 		s.placeAt(current, node, s.getOwedCeiling(current.claim))
 	}

@@ -82,13 +82,17 @@ type session struct {
 	pricedEpoch   uint32
 	revokedCount  int  // of the revocations that shareVouchers has applied to it
 	isDisplaced   bool // a new broadcast's bitrate did not fit here
+	isLowered     bool // by a large loss; it has no effect once the session has its requested variant
 	isStaying     bool // its player ignored goneResponse
 }
 
+// wasRedirected reports whether a request for name repeats the latest one that was redirected. After an error, a player
+// of parts requests their segment from its start.
 func (s *session) wasRedirected(name playlist.Name) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.redirected == name
+	isLaterPart := name.Kind == playlist.KindPart && name.PartIndex > s.redirected.PartIndex
+	return name.Sequence == s.redirected.Sequence && !isLaterPart
 }
 
 // matches reports whether r belongs to s, which saves a connection the lookup.

@@ -15,6 +15,8 @@ const (
 	HoldRefill                               // viewers in the failover reserve of any relay
 	HoldIntake                               // the answers to first attempts
 	HoldExpectedDemand                       // the queue, and the growth in demand
+	HoldLargeLoss                            // the viewers of several failed relays, which are still arriving
+	HoldDisplaced                            // those that wait here, or were lowered
 	HoldReasonCount
 )
 
@@ -24,6 +26,8 @@ var holdReasonNames = [HoldReasonCount]string{
 	HoldRefill:             "refill",
 	HoldIntake:             "intake",
 	HoldExpectedDemand:     "expected_demand",
+	HoldLargeLoss:          "large_loss",
+	HoldDisplaced:          "displaced",
 }
 
 // String returns the reason's metric label.

@@ -40,18 +40,22 @@ type Cost struct {
 	Deficit   float64 // the further Rate that it has requested
 	WriteRate float64 // writes per second beyond one; for HLS, requests per second
 	Cores     float64 // of a child process
+	// IsLowered says that a loss of relays has taken Deficit from the viewer, which is therefore owed to it.
+	IsLowered bool
 }
 
 // Reprice returns c for a viewer that is sent rendition and has requested another, both indexes into rates.
 func (c Cost) Reprice(rates []float64, rendition, requested int) Cost {
 	c.Rate = rates[rendition]
 	c.Deficit = max(rates[requested]-c.Rate, 0)
+	c.IsLowered = c.IsLowered && c.Deficit > 0
 	return c
 }
 
 // Upgrade returns c for the requested rendition.
 func (c Cost) Upgrade() Cost {
 	c.Rate, c.Deficit = c.Rate+c.Deficit, 0
+	c.IsLowered = false
 	return c
 }
 
@@ -98,6 +102,9 @@ func (s *stream) countViewers() int { return s.viewers[KindViewer].Len() + s.vie
 type Total struct {
 	Count                           int
 	Rate, Deficit, WriteRate, Cores float64
+	// LoweredCount entries have IsLowered, and LoweredRate is their Deficit.
+	LoweredCount int
+	LoweredRate  float64
 }
 
 // Ledger is one relay's sessions and estimates.
@@ -190,6 +197,13 @@ func (l *Ledger) addToTotal(cost Cost, sign int) {
 	total.Deficit += float64(sign) * cost.Deficit
 	total.WriteRate += float64(sign) * cost.WriteRate
 	total.Cores += float64(sign) * cost.Cores
+	if cost.IsLowered {
+		total.LoweredCount += sign
+		total.LoweredRate += float64(sign) * cost.Deficit
+	}
+	if total.LoweredCount == 0 {
+		total.LoweredRate = 0 // discard rounding errors
+	}
 	if total.Count == 0 {
 		*total = Total{} // discard rounding errors
 	}
@@ -273,6 +287,8 @@ func (l *Ledger) GetTotal(kinds ...Kind) (sum Total) {
 		sum.Deficit += total.Deficit
 		sum.WriteRate += total.WriteRate
 		sum.Cores += total.Cores
+		sum.LoweredCount += total.LoweredCount
+		sum.LoweredRate += total.LoweredRate
 	}
 	return sum
 }

@@ -1,0 +1,94 @@
+package deterministic
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/lab/scenario"
+)
+
+// lossFormat takes the edges per region, the number of cloud relays, the viewers and a fault. The 16 relays are full,
+// and the central ones have little capacity beside their other duties.
+const lossFormat = `
+name: loss
+seed: 1
+duration_s: 42
+byte_divisor: 20
+renditions: [{name: low, kbps: 300, share: 0.1}, {name: high, kbps: 2000, share: 0.9}]
+topology:
+  edges: {per_region: {%s}, mbps: [150]}
+  central: {count: 3, mbps: 110}
+  origins: {shards: 1, ingress_mbps: 1500, egress_mbps: 4000}
+  directory: {replicas: 3}
+  cloud: {mbps: 150, initial: %d, quota: %[2]d, boot_s: [90]}
+  tls: {key: ecdsa, http2: true}
+broadcasters: {count: [[0, 1]]}
+channels: [{name: star, viewers: [[0, 0], [2, 0], [10, 1100]], session: {median_s: 200, sigma: 1}}]
+viewers: {%s}
+faults: [{at_s: 24, %s}]
+`
+
+const (
+	fourRegions = "r01: 4, r02: 4, r03: 4, r04: 3"
+	everyPlayer = `accept_lower_share: 1,
+  players: {segments: 0.5, parts: 0.2, hls_steering: 0.1, hls_plain: 0.1, hls_low_latency: 0.1}`
+)
+
+func runLoss(t *testing.T, regions string, cloudCount int, viewers, fault string) *Result {
+	t.Parallel()
+	s, err := scenario.Parse("loss.yaml", fmt.Appendf(nil, lossFormat, regions, cloudCount, viewers, fault))
+	if err != nil {
+		t.Fatal(err)
+	}
+	result, err := Run(t.Context(), s, Options{Conditions: Conditions{ExtraQueueTime: 50 * time.Millisecond}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if len(result.BrokenInvariants) > 0 {
+		t.Errorf("broken invariants = %v, expected none", result.BrokenInvariants)
+	}
+	return result
+}
+
+func requireLowering(t *testing.T, result *Result, minFallCount int64) {
+	t.Helper()
+	if report := result.Report; !report.Passed || report.Details.AllowedFalls < minFallCount {
+		t.Errorf("violations = %v with %d lowered viewers, expected none with %d or more",
+			report.Violations, report.Details.AllowedFalls, minFallCount)
+	}
+}
+
+func TestViewersOfAKilledRegionResumeLowerAndAreRestored(t *testing.T) {
+	result := runLoss(t, fourRegions, 1, everyPlayer,
+		"action: kill, target: {tier: edge, region: r03}, restart_after_s: 6, may_lower: true, max_missed_hls: 3")
+	requireLowering(t, result, 50)
+	if counts := result.Statistics.UnrestoredCounts; counts[27] < 50 || counts[len(counts)-1] > 0 {
+		t.Errorf("lowered viewers by second = %v, expected 50 or more after the loss, and none at the end", counts)
+	}
+}
+
+func TestViewersOfASilentRegionResumeLower(t *testing.T) {
+	requireLowering(t, runLoss(t, fourRegions, 1, everyPlayer, `action: partition, from: [all], for_s: 6,
+  target: {tier: edge, region: r03}, may_lower: true, max_missed: 1, max_missed_hls: 3`), 50)
+}
+
+func TestAThirdOfTheCloudRelaysCostsNoSegment(t *testing.T) {
+	requireLowering(t, runLoss(t, "r01: 2, r02: 2", 12, everyPlayer,
+		"action: kill, target: {tier: cloud, select: random, count: 4}, may_lower: true, max_missed_hls: 3"), 10)
+}
+
+// The HLS players of a cloud relay leave many holders, which have not failed.
+func TestOneCloudRelayLowersNobody(t *testing.T) {
+	const players = "accept_lower_share: 1, players: {hls_steering: 0.5, hls_plain: 0.5}"
+	requireLowering(t, runLoss(t, fourRegions, 1, players, "action: kill, target: {tier: cloud}, max_missed_hls: 3"), 0)
+}
+
+func TestViewersThatFitNowhereDisturbNobodyAndPrecedeNewcomers(t *testing.T) {
+	result := runLoss(t, "r01: 5, r02: 4, r03: 6", 1, "accept_lower_share: 0.3",
+		"action: kill, target: {tier: edge, region: r03}, may_lower: true, max_missed: 20, may_shed: true")
+	if report := result.Report; !report.Passed || report.Details.AllowedSheds < 50 {
+		t.Errorf("violations = %v with %d queued viewers, expected none with 50 or more",
+			report.Violations, report.Details.AllowedSheds)
+	}
+}

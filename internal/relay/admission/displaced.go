@@ -1,0 +1,113 @@
+package admission
+
+import (
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/relay/ledger"
+	"github.com/vokalo-live/vokalo/internal/topology"
+)
+
+// Displaced viewers come before all added load: first those that wait, then those that were lowered.
+
+// arrivalHoldTime after a large loss has begun, its viewers have arrived, and the hints show what they still need.
+const arrivalHoldTime = 3 * time.Second
+
+// lastHopShare of the link stays free for the viewers that cannot be redirected, and for HLS playlists.
+const lastHopShare = 0.01
+
+// beginLargeLoss keeps all free capacity for the viewers that are still to come.
+func (c *Controller) beginLargeLoss(now time.Time) {
+	c.loss.largeLossEndsAt = now.Add(largeLossTime)
+	c.ledger.SetHold(ledger.Hold{
+		Reason: ledger.HoldLargeLoss, Rate: c.self.EgressRate, ExpiresAt: now.Add(arrivalHoldTime),
+		BlockedPriorities: addedViewerLoad,
+	})
+}
+
+// getOwedRate returns what the displaced viewers that wait here, and the lowered ones, still need.
+func (c *Controller) getOwedRate() float64 {
+	return c.queue.total.displacedRate + c.ledger.GetViewerTotal().LoweredRate
+}
+
+func (c *Controller) renewDisplacedHold() {
+	hold := ledger.Hold{Reason: ledger.HoldDisplaced, Rate: c.getOwedRate(), BlockedPriorities: ledger.NewViewerLoad}
+	if c.mustRestoreElsewhere() {
+		hold.BlockedPriorities = addedViewerLoad
+	}
+	c.ledger.SetHold(hold)
+}
+
+// mustRestoreElsewhere reports whether the site's link is too short for this relay's lowered viewers. Restoring some of
+// them here would fill that link to its estimate, while it is the only reserve that is left.
+func (c *Controller) mustRestoreElsewhere() bool {
+	loweredRate := c.ledger.GetViewerTotal().LoweredRate
+	return loweredRate > 0 && c.getSiteFree(ledger.PriorityBalance) < loweredRate
+}
+
+// getRestoreShortfall returns the rate for which the lowered viewers need other relays.
+func (c *Controller) getRestoreShortfall() float64 {
+	loweredRate := c.ledger.GetViewerTotal().LoweredRate
+	if loweredRate == 0 || c.mustRestoreElsewhere() {
+		return loweredRate
+	}
+	// The last part of the free capacity is too small for a viewer.
+	usableRate := max(c.ledger.GetFree(ledger.PriorityBalance)-c.ledger.GetTypicalRate(), 0)
+	return max(loweredRate-usableRate, 0)
+}
+
+// enqueueDisplaced refuses an admitted viewer that fits nowhere. Its hint does not grow with the newcomers' queue.
+func (c *Controller) enqueueDisplaced(now time.Time, size queueSize) Decision {
+	size.displacedRate, size.displacedCount = size.rate, 1
+	hint := c.addToQueue(size, c.queue.total.displacedCount)
+	c.renewDisplacedHold()
+	return Decision{Action: Queue, RetryAfter: hint, EstimatedWait: c.estimateWait(now, Client{}, hint)}
+}
+
+// GetUpgradePriority returns the priority at which the viewer of entry gets its requested rendition.
+func GetUpgradePriority(entry *ledger.Entry) ledger.Priority {
+	if entry.IsLowered {
+		return ledger.PriorityBalance
+	}
+	return ledger.PriorityUpgrade
+}
+
+// HasCapacityForUpgrades reports whether a native viewer below its requested rendition may get that now.
+func (c *Controller) HasCapacityForUpgrades() bool {
+	viewers := c.GetTotal(ledger.KindViewer)
+	if viewers.LoweredCount > 0 && c.GetFree(ledger.PriorityBalance) > 0 {
+		return true
+	}
+	return viewers.Deficit > 0 && c.GetFree(ledger.PriorityUpgrade) > 0
+}
+
+// IsLargeLoss reports whether several relays have lately failed, whose viewers do not all fit at their renditions.
+func (c *Controller) IsLargeLoss(now time.Time) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.loss.isLargeLoss(now)
+}
+
+// screenInLargeLoss decides a viewer that does not fit in this relay's reserve. Every other reserve is about to be full
+// too, and a search costs handshakes that delay all resumes. So the viewer takes the margin above the reserve first,
+// and is redirected only to capacity that the hints show.
+func (c *Controller) screenInLargeLoss(
+	now time.Time, request *ViewerRequest, cost ledger.Cost,
+) (refusal Decision, isRefused bool) {
+	survivor := c.cluster.resume.drawMatching(c.random, func(p *peer) bool {
+		return p.reserveFree >= cost.Rate && computeTag(p.hash) != request.Previous
+	})
+	if survivor == nil {
+		survivor = c.drawWithheldTarget(&request.Client, cost.Rate)
+	}
+	margin := c.ledger.GetFree(ledger.PriorityLastResort)
+	hasSpareMargin := c.self.Tier != topology.TierCentral && margin > lastHopShare*c.ledger.GetLinkRate()
+	switch {
+	case (survivor == nil || hasSpareMargin) && c.fitsResume(request, ledger.PriorityLastResort, cost):
+		return Decision{}, false
+	case survivor != nil:
+		return Decision{Action: Redirect, URL: survivor.GetResumeURL()}, true
+	case request.Handoff != "":
+		return Decision{Action: Decline, RetryAfter: declineRetryAfter}, true
+	}
+	return c.enqueueDisplaced(now, queueSize{rate: cost.Rate, viewerCount: 1}), true
+}

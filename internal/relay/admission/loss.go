@@ -1,0 +1,351 @@
+package admission
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/relay/ledger"
+	"github.com/vokalo-live/vokalo/internal/topology"
+)
+
+// A large loss is one of several relays whose viewers would not fit in the cluster at their renditions. Those viewers
+// resume seconds before the view shows the loss, so each relay infers it from the relays that their tickets name.
+// See journal/large-losses.md.
+
+const (
+	// failoverWindow covers the time over which the viewers of a silent relay notice its failure.
+	failoverWindow = 2 * time.Second
+	// maxFailoverCount bounds the failovers that are kept of one window.
+	maxFailoverCount = 4096
+	// A count is unusual at minExcessCount and excessDeviationCount standard deviations above its Poisson mean.
+	minExcessCount       = 3
+	excessDeviationCount = 4
+	usualCountSmoothing  = 10 * time.Second
+	// Viewers that lose their own network leave every relay as fast as they arrive at it. Each departure beyond the
+	// usual ones therefore cancels departureWeight failovers.
+	departureWeight = 2
+	// minDomainFailureCount failures in one domain stand for all of it. It is a little under 3, since the usual
+	// failovers are discounted.
+	minDomainFailureCount = 2.5
+
+	// usableCapacityShare of the free capacity is found in time, by random fallbacks and stale hints.
+	usableCapacityShare = 2.0 / 3
+	// A search of minFailedHops relays shows that the estimate of that capacity was too high.
+	minFailedHops = 3
+	// The view shows a failure within suspicionTime. By detectionTime its viewers have resumed, and the hints have them.
+	suspicionTime = 4 * time.Second
+	detectionTime = 6 * time.Second
+	// largeLossTime is how long a large loss lasts after the latest resume from one of its relays.
+	largeLossTime = 10 * time.Second
+)
+
+// failover is one viewer's arrival from another relay.
+type failover struct {
+	at       time.Time
+	previous Tag
+	hops     int // redirects so far
+	// isCertain is false if previous may still be running.
+	isCertain bool
+}
+
+// failedRelay is a peer for whose failure there is evidence.
+type failedRelay struct {
+	peer  *peer
+	since time.Time // of the latest evidence
+	// failoverCount viewers have left it within failoverWindow before that. It is set only for a suspect.
+	failoverCount int
+}
+
+type failedRelays map[Tag]failedRelay
+
+func (r failedRelays) deleteOlderThan(limit time.Time) {
+	maps.DeleteFunc(r, func(_ Tag, failed failedRelay) bool { return failed.since.Before(limit) })
+}
+
+// lossDetector has one relay's evidence about the failures of others.
+type lossDetector struct {
+	failovers  []failover  // within failoverWindow, oldest first
+	departures []time.Time // likewise, of viewers that were not asked to leave
+	// Moving averages of failoverTally.count and of the number of departures.
+	usualFailoverCount, usualDepartureCount float64
+
+	// Failovers name the suspects, and the view shows the lostRelays. No relay is both. Outside a
+	// large loss, it has only those of the last detectionTime.
+	suspects, lostRelays failedRelays
+	// hasOutsideRelay says that the view has an edge or a cloud relay.
+	hasOutsideRelay bool
+	// capacity is what the cluster had free for resumes at capacityAt, before the present failures.
+	capacity   float64
+	capacityAt time.Time
+
+	largeLossEndsAt time.Time
+}
+
+// failoverTally counts the failovers of one window. The counts leave out the relay that is named most, so that no
+// failure of one relay raises them.
+type failoverTally struct {
+	countsByTag         map[Tag]int
+	count, certainCount float64
+}
+
+func (d *lossDetector) tallyFailovers() failoverTally {
+	if len(d.failovers) == 0 {
+		return failoverTally{}
+	}
+	tally, certainCounts := failoverTally{countsByTag: map[Tag]int{}}, map[Tag]int{}
+	maxCount, maxCertainCount := 0, 0
+	for _, event := range d.failovers {
+		tally.countsByTag[event.previous]++
+		maxCount = max(maxCount, tally.countsByTag[event.previous])
+		tally.count++
+		if event.isCertain {
+			certainCounts[event.previous]++
+			maxCertainCount = max(maxCertainCount, certainCounts[event.previous])
+			tally.certainCount++
+		}
+	}
+	tally.count -= float64(maxCount)
+	tally.certainCount -= float64(maxCertainCount)
+	return tally
+}
+
+func (d *lossDetector) isLargeLoss(now time.Time) bool { return now.Before(d.largeLossEndsAt) }
+
+func (d *lossDetector) recordDeparture(now time.Time) {
+	if len(d.departures) < maxFailoverCount {
+		d.departures = append(d.departures, now)
+	}
+}
+
+func (d *lossDetector) advance(now time.Time, elapsed time.Duration) {
+	isOld := func(at time.Time) bool { return now.Sub(at) > failoverWindow }
+	d.failovers = slices.DeleteFunc(d.failovers, func(event failover) bool { return isOld(event.at) })
+	d.departures = slices.DeleteFunc(d.departures, isOld)
+	d.suspects.deleteOlderThan(now.Add(-suspicionTime))
+
+	weight := ledger.GetSmoothingWeight(elapsed, usualCountSmoothing)
+	d.usualDepartureCount += weight * (float64(len(d.departures)) - d.usualDepartureCount)
+	if d.isLargeLoss(now) {
+		return
+	}
+	d.usualFailoverCount += weight * (d.tallyFailovers().count - d.usualFailoverCount)
+	d.lostRelays.deleteOlderThan(now.Add(-detectionTime))
+}
+
+// observeView notes the peers that view shows as failed or as returned. It must precede their removal from the peers.
+func (c *Controller) observeView(view *topology.View) {
+	isAlive := func(p *peer) bool { return view.Nodes[p.ID] != nil && view.Nodes[p.ID].Alive }
+	for tag, lost := range c.loss.lostRelays {
+		if isAlive(lost.peer) {
+			delete(c.loss.lostRelays, tag)
+		}
+	}
+	c.loss.hasOutsideRelay = c.self.Tier != topology.TierCentral
+	for _, p := range c.cluster.peers {
+		c.loss.hasOutsideRelay = c.loss.hasOutsideRelay || p.Tier != topology.TierCentral
+		if !isAlive(p) {
+			c.loss.lostRelays[computeTag(p.hash)] = failedRelay{peer: p, since: c.tickedAt}
+			delete(c.loss.suspects, computeTag(p.hash))
+		}
+	}
+}
+
+// observeCapacity notes the rate of the resumes that would fit in the whole cluster according to loads.
+func (c *Controller) observeCapacity(loads *topology.Loads) {
+	d := &c.loss
+	hasFailures := len(d.suspects)+len(d.lostRelays) > 0
+	if hasFailures && loads.ReceivedAt.Sub(d.capacityAt) < detectionTime {
+		return
+	}
+	capacity := loads.Refill - loads.ReserveUsed
+	for _, p := range c.cluster.peers {
+		if p.Tier != topology.TierCentral {
+			capacity += (p.shares[ledger.PriorityLastResort] - p.shares[ledger.PriorityBalance]) * p.EgressRate
+		}
+	}
+	for _, load := range loads.Relays {
+		if p := c.cluster.peersByID[load.NodeID]; p != nil && p.Tier == topology.TierCentral {
+			capacity += max(loads.SiteLink.LimitResumeRate(load.ReserveFree)-load.Refill, 0)
+		}
+	}
+	d.capacity, d.capacityAt = capacity, loads.ReceivedAt
+}
+
+// RecordFailover counts an HLS player that has left the holder previous, and reports whether a large loss has displaced
+// it. A player also leaves its holder if only the relay of its segments has failed, which is usually a cloud relay.
+func (c *Controller) RecordFailover(now time.Time, previous Tag) (isDisplaced bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.observeFailover(failover{at: now, previous: previous})
+	return c.isDisplaced(now, previous) || c.loss.isLargeLoss(now) && c.loss.hasFailedCloudRelay()
+}
+
+// hasLostRelay reports whether an admitted client's own relay has stopped serving it.
+func (c *Controller) hasLostRelay(client *Client) bool {
+	return client.isUnserved() && !client.Displaced && client.Previous != 0 && client.Previous != c.GetTag()
+}
+
+// observeFailover begins a large loss if event completes the evidence for one.
+func (c *Controller) observeFailover(event failover) {
+	d := &c.loss
+	if len(d.failovers) < maxFailoverCount {
+		d.failovers = append(d.failovers, event)
+		c.updateSuspects(event.at)
+	}
+	if d.isLargeLoss(event.at) || len(d.suspects)+len(d.lostRelays) < 2 {
+		return
+	}
+	hasSearchFailed := event.hops >= minFailedHops && d.hasFailed(event.previous)
+	if hasSearchFailed || c.exceedsCapacity() {
+		c.beginLargeLoss(event.at)
+	}
+}
+
+// isDisplaced reports whether the relay previous has failed as one of a large loss, which then lasts longer. One
+// viewer alone does not show that, unless other relays of the same domain are suspects too.
+func (c *Controller) isDisplaced(now time.Time, previous Tag) bool {
+	d := &c.loss
+	if !d.isLargeLoss(now) {
+		return false
+	}
+	_, isLost := d.lostRelays[previous]
+	named, isSuspect := d.suspects[previous]
+	isCorroborated := isSuspect && (named.failoverCount > 1 || d.countFailures(named.peer) > 1)
+	if isLost || isCorroborated {
+		d.largeLossEndsAt = now.Add(largeLossTime)
+	}
+	return isLost || isCorroborated
+}
+
+// updateSuspects suspects the peers that the latest failovers name, if those are too many for one failure or for chance.
+func (c *Controller) updateSuspects(now time.Time) {
+	d := &c.loss
+	if len(d.failovers) <= minExcessCount {
+		return
+	}
+	tally := d.tallyFailovers()
+	cancelledCount := departureWeight * max(float64(len(d.departures))-d.usualDepartureCount, 0)
+	isUnusual := func(count, meanCount float64) bool {
+		return count-cancelledCount >= meanCount+excessDeviationCount*math.Sqrt(meanCount)+minExcessCount
+	}
+	// The HLS players of one failed relay can name any holders, but at most about a reserve of them come here.
+	reserveCount := c.getReserveRate() / max(c.getMeanViewerRate(), 1)
+	isBurst := isUnusual(tally.certainCount, d.usualFailoverCount) ||
+		isUnusual(tally.count, d.usualFailoverCount+reserveCount)
+	if !isBurst {
+		return
+	}
+	for _, p := range c.cluster.peers {
+		if count := tally.countsByTag[computeTag(p.hash)]; count > 0 {
+			if !d.isSuspect(p) {
+				c.cluster.removeTarget(p)
+			}
+			d.suspects[computeTag(p.hash)] = failedRelay{peer: p, since: now, failoverCount: count}
+		}
+	}
+}
+
+// removeTarget sends no client to p before the next hint. The hints list a failed relay for seconds, and then as the
+// only one with a reserve.
+func (k *cluster) removeTarget(p *peer) {
+	for _, targets := range k.listHintedPools() {
+		targets.remove(p)
+	}
+}
+
+func (c *Controller) getReserveRate() float64 {
+	shares := &c.cluster.ownShares
+	return (shares[ledger.PriorityResume] - shares[ledger.PriorityCrowd]) * c.self.EgressRate
+}
+
+func (c *Controller) getMeanViewerRate() float64 {
+	if viewers := c.ledger.GetTotal(ledger.KindViewer, ledger.KindHLS); viewers.Count > 0 {
+		return viewers.Rate / float64(viewers.Count)
+	}
+	return c.ledger.GetTypicalRate()
+}
+
+// countFailures returns the number of suspects and lost relays in the failure domain of p.
+func (d *lossDetector) countFailures(p *peer) (count int) {
+	for _, relays := range [...]failedRelays{d.suspects, d.lostRelays} {
+		for _, failed := range relays {
+			count += min(p.CountSharedRisks(failed.peer.Node), 1)
+		}
+	}
+	return count
+}
+
+func (d *lossDetector) hasFailedCloudRelay() bool {
+	for _, relays := range [...]failedRelays{d.suspects, d.lostRelays} {
+		for _, failed := range relays {
+			if failed.peer.Tier == topology.TierCloud {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (d *lossDetector) hasFailed(tag Tag) bool {
+	_, isSuspect := d.suspects[tag]
+	_, isLost := d.lostRelays[tag]
+	return isSuspect || isLost
+}
+
+// IsSuspect reports whether node has probably failed together with others, although the view does not show that yet.
+func (c *Controller) IsSuspect(node *topology.Node) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.loss.suspects) == 0 {
+		return false
+	}
+	p := c.cluster.peersByID[node.ID]
+	return p != nil && c.loss.isSuspect(p)
+}
+
+func (d *lossDetector) isSuspect(p *peer) bool {
+	_, isSuspect := d.suspects[computeTag(p.hash)]
+	return isSuspect
+}
+
+// exceedsCapacity reports whether the suspects and the lost relays have more than the cluster had free.
+// What they had free themselves is part of both sums.
+func (c *Controller) exceedsCapacity() bool {
+	d := &c.loss
+	var lostRate int64 // an integer, so that the order of the map does not change the sum
+	for _, lost := range d.lostRelays {
+		lostRate += int64(c.getViewerCapacity(lost.peer))
+	}
+	totalRate := float64(lostRate) + c.sumSuspectedRates()
+	return totalRate > 0 && totalRate > usableCapacityShare*d.capacity
+}
+
+// sumSuspectedRates returns the capacity of the suspects. With minDomainFailureCount of them, a whole domain counts:
+// the viewers of its other relays are still to come.
+func (c *Controller) sumSuspectedRates() (rate float64) {
+	d := &c.loss
+	if len(d.suspects) == 0 {
+		return 0
+	}
+	// Each of the usual failovers names a relay that has not failed.
+	failedShare := max(1-d.usualFailoverCount/float64(len(d.suspects)), 0)
+	for _, p := range c.cluster.peers {
+		if failedShare*float64(d.countFailures(p)) >= minDomainFailureCount {
+			rate += c.getViewerCapacity(p)
+		} else if d.isSuspect(p) {
+			rate += failedShare * c.getViewerCapacity(p)
+		}
+	}
+	return rate
+}
+
+// getViewerCapacity returns the rate that the failure of p takes from viewers. Beside other relays, a central one has
+// few of them.
+func (c *Controller) getViewerCapacity(p *peer) float64 {
+	if p.Tier == topology.TierCentral && c.loss.hasOutsideRelay {
+		return 0
+	}
+	return p.shares[ledger.PriorityLastResort] * p.EgressRate
+}
