@@ -32,3 +32,17 @@ func TestFailoverAfterAnAddedRenditionGetsThePreviousEpochsLastSegments(t *testi
 		t.Errorf("%s has %.20q, expected rendition 1 of segment %d", last, body, lastNumber)
 	}
 }
+
+func TestFeedThatLacksThePreviousEpochsEndPullsItsRendition(t *testing.T) {
+	c := startCluster(t, "", "edge-0")
+	c.play(c.join("edge-0", "?rendition=high")[1], "edge-0", 1)
+	previous := segment.Broadcast{Epoch: c.epoch + 1, Format: segment.FormatFMP4, Renditions: []segment.Rendition{{Name: "low"}}}
+	next := c.stream.GetStatus().Broadcast
+	next.Epoch += 2
+	c.stream.SetStatus(wire.Status{State: wire.StateLive, Broadcast: next, Previous: previous, PreviousLast: segment.NewSequence(previous.Epoch, 4)})
+	ticket := claim{granted: 1, requested: 1, canFailOver: true, issuedAt: time.Now().Add(-time.Minute)}.signTicket(c.keys, "shop")
+	e := c.beginRequest("edge-0", formatPlaylistURL(c.relays["edge-0"].url, "shop", sessionName{ticket: ticket}, 1))
+	if e.session.feed.stores[0].Load() == nil {
+		t.Error("the previous epoch's only rendition is not pulled")
+	}
+}
