@@ -48,10 +48,10 @@ func (p *page) waitForCondition(t *testing.T, condition string) {
 	waitUntil(t, condition, func() bool { return evaluateScript[bool](t, p, "(async () => Boolean(("+condition+")))()") })
 }
 
-// clickControl shows the controls, as a tap on the picture does, and clicks one with a real input event.
+// clickControl shows the controls, as a tap on the page does, and clicks one with a real input event.
 func (p *page) clickControl(t *testing.T, id string) {
 	t.Helper()
-	p.waitForCondition(t, fmt.Sprintf(`(%s.click(), document.getElementById(%q).checkVisibility())`, videoElement, id))
+	p.waitForCondition(t, fmt.Sprintf(`(document.querySelector("main").click(), document.getElementById(%q).checkVisibility())`, id))
 	box := evaluateScript[struct{ X, Y, Width, Height float64 }](t, p, fmt.Sprintf("document.getElementById(%q).getBoundingClientRect().toJSON()", id))
 	requireNoError(t, chromedp.Do(p.ctx, chromedp.MouseClickXY(box.X+box.Width/2, box.Y+box.Height/2)))
 }

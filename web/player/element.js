@@ -69,3 +69,23 @@ export function watchPicture(video, onChange, signal) {
   }, PROGRESS_POLL_MS);
   signal.addEventListener("abort", () => clearInterval(timer));
 }
+
+/**
+ * A browser pauses the element when it suspends the page, and does not restart one that has sound.
+ * @param {HTMLVideoElement} video
+ * @param {AbortSignal} signal
+ */
+export function resumeAfterSuspension(video, signal) {
+  let wasPlaying = false;
+  const recordState = () => (wasPlaying ||= !video.paused);
+  const restoreState = () => {
+    if (wasPlaying && video.paused) {
+      startPlaying(video);
+    }
+    wasPlaying = false;
+  };
+  document.addEventListener("freeze", recordState, { signal });
+  document.addEventListener("resume", () => setTimeout(() => signal.aborted || restoreState()), { signal });
+  addEventListener("pagehide", recordState, { signal });
+  addEventListener("pageshow", restoreState, { signal });
+}

@@ -18,7 +18,7 @@ import { raceCandidates } from "./race.js";
  * @typedef {object} Status
  * @property {"connecting" | "queued" | "live" | "host_reconnecting" | "offline" | "ended" | "error"} state
  * @property {number} [estimatedWaitMs] while queued, if the relay has an estimate
- * @property {string} [message] for an error: a sentence for the viewer
+ * @property {string} [message] a sentence for the viewer: the error, or after an end, why no next show can be played
  * @property {string} [detail] for an error: the relay's own message, for the developer
  */
 
@@ -72,7 +72,7 @@ export class Entrance {
   /** Consecutive refusals without a hint. */
   #failureCount = 0;
   #hasPlayed = false;
-  /** The show that the viewer watched is over. The wait for another one does not report token errors. */
+  /** The show that the viewer watched is over. A token error then keeps that state, and adds its message. */
   #hasEnded = false;
   #discovery;
 
@@ -150,8 +150,8 @@ export class Entrance {
    * @param {string} detail
    */
   #reportTokenFailure(message, detail) {
-    if (this.#tokenFailureCount > 0 && !this.#hasEnded) {
-      this.#reportStatus({ state: "error", message, detail });
+    if (this.#tokenFailureCount > 0) {
+      this.#reportStatus({ state: this.#hasEnded ? "ended" : "error", message, detail });
     }
   }
 
@@ -233,7 +233,8 @@ export class Entrance {
       if (!this.#hasEnded) {
         throw new Error(message, { cause: detail });
       }
-      // The token does not admit the viewer to another show, so "ended" is the last state.
+      // The token does not admit the viewer to another show, which may be on air, so this is the last status.
+      this.#reportStatus({ state: "ended", message, detail });
       await new Promise((resolve) => this.#signal.addEventListener("abort", resolve));
       return;
     }

@@ -17,14 +17,8 @@ func FormatWatchPath(stream string) string { return "/watch/" + stream }
 
 // AddRoutes serves /watch/STREAM, and the player's modules under /player/ for pages of any origin.
 func AddRoutes(mux *http.ServeMux) {
-	mux.HandleFunc("GET "+FormatWatchPath("{stream}"), func(w http.ResponseWriter, request *http.Request) {
-		if err := segment.ValidateStreamName(request.PathValue("stream")); err != nil {
-			http.Error(w, err.Error(), http.StatusBadRequest)
-			return
-		}
-		w.Header().Set("Content-Security-Policy", "script-src 'self'; object-src 'none'; base-uri 'none'")
-		serveFile(w, request, "watch.html", "text/html; charset=utf-8")
-	})
+	mux.HandleFunc("GET "+FormatWatchPath("{stream}"), serveWatchPage)
+	mux.HandleFunc("GET "+FormatWatchPath("{stream}/{$}"), serveWatchPage)
 	mux.HandleFunc("GET /player/{name}", func(w http.ResponseWriter, request *http.Request) {
 		w.Header().Set("Access-Control-Allow-Origin", "*")
 		if name := request.PathValue("name"); path.Ext(name) == ".js" {
@@ -33,4 +27,13 @@ func AddRoutes(mux *http.ServeMux) {
 			http.NotFound(w, request)
 		}
 	})
+}
+
+func serveWatchPage(w http.ResponseWriter, request *http.Request) {
+	if err := segment.ValidateStreamName(request.PathValue("stream")); err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	w.Header().Set("Content-Security-Policy", "script-src 'self'; object-src 'none'; base-uri 'none'")
+	serveFile(w, request, "watch.html", "text/html; charset=utf-8")
 }

@@ -3,7 +3,7 @@
 import { formatMimeType, getMediaSourceClass } from "./buffer.js";
 import { CueSchedule, followCues } from "./cues.js";
 import { MODES } from "./delay.js";
-import { detachSource, watchPicture } from "./element.js";
+import { detachSource, resumeAfterSuspension, watchPicture } from "./element.js";
 import { HlsViewer } from "./hlsviewer.js";
 import { Playback } from "./playback.js";
 import { Replay } from "./replay.js";
@@ -166,6 +166,7 @@ export class Player extends EventTarget {
     const cues = new CueSchedule(options.replay !== undefined);
     followCues(video, cues, (cue) => signal.aborted || this.#emitEvent("cue", (this.cue = cue)), signal);
     watchPicture(video, (isFrozen) => this.#setFrozen(isFrozen), signal);
+    resumeAfterSuspension(video, signal);
     let isShowOver = false;
     /** @type {Listener} */
     const listener = {
@@ -326,8 +327,8 @@ export function describeStatus({ state, estimatedWaitMs, message }) {
     queued: `You are in the queue.${wait}`,
     live: "",
     host_reconnecting: "Host reconnecting…",
-    offline: "Nobody is broadcasting yet.",
-    ended: "The broadcast has ended.",
+    offline: "Nobody is broadcasting right now.",
+    ended: message ? `Cannot check for a new broadcast. ${message}` : "The broadcast has ended.",
     error: `Cannot play: ${message}`,
   }[state];
 }

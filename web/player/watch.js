@@ -11,7 +11,7 @@ const findElement = (selector) => /** @type {HTMLElement} */ (document.querySele
 const stage = findElement("main");
 const video = /** @type {HTMLVideoElement} */ (findElement("video"));
 const quality = /** @type {HTMLSelectElement} */ (findElement("#quality"));
-const stream = decodeURIComponent(location.pathname.split("/").at(-1) ?? "");
+const stream = decodeURIComponent(location.pathname.split("/")[2]);
 const query = new URLSearchParams(location.search);
 
 export const player = new Player(video, {
@@ -25,6 +25,8 @@ export const player = new Player(video, {
 let statusAt = 0;
 let lastInputAt = performance.now();
 let hasChosenSound = false;
+/** The picture is of a show that is over, perhaps because a moderator has ended it. */
+let isPictureOver = false;
 
 /**
  * A screen reader announces every assignment to a live region, so only changes are assigned.
@@ -65,6 +67,9 @@ function render() {
   if (status.state === "ended" || status.state === "error") {
     setText("#card-title", ""); // the next show has its own products
   }
+  const isMoving = !video.paused && !video.ended && video.readyState >= HTMLMediaElement.HAVE_FUTURE_DATA;
+  isPictureOver = !isLive && (isPictureOver || (status.state === "ended" && !isMoving));
+  video.classList.toggle("over", isPictureOver);
   findElement("#card").hidden = findElement("#card-title").textContent === "";
   findElement("#live").hidden = !isLive;
   findElement("#live").classList.toggle("paused", video.paused);
@@ -112,6 +117,27 @@ function resumePlayback() {
   video.play().catch(() => {}); // the controls show that it is still paused
 }
 
+function togglePlayback() {
+  if (video.paused) {
+    resumePlayback();
+  } else {
+    video.pause();
+  }
+}
+
+function acceptPrompt() {
+  chooseSound(false);
+  resumePlayback();
+}
+
+/** A control that has the focus takes Space itself. @param {KeyboardEvent} event */
+function handleKey(event) {
+  if (event.key === " " && event.target === document.body && !event.repeat && !findElement("nav").hidden) {
+    event.preventDefault();
+    togglePlayback();
+  }
+}
+
 document.title = `${stream} · Vokalo`;
 setText("#stream", stream);
 findElement("#mode").hidden = player.transport !== "native";
@@ -119,14 +145,18 @@ findElement("#mode").hidden = player.transport !== "native";
 findElement("#fullscreen").hidden = !document.fullscreenEnabled;
 
 for (const [selector, handleClick] of Object.entries({
-  "#prompt": () => (chooseSound(false), resumePlayback()),
+  "#prompt": acceptPrompt,
+  video: () => findElement("nav").hidden || (findElement("#prompt").hidden ? togglePlayback() : acceptPrompt()),
   "#sound": () => chooseSound(!video.muted),
-  "#play": () => (video.paused ? resumePlayback() : video.pause()),
+  "#play": togglePlayback,
   "#mode": () => player.setMode(player.mode === "smooth" ? "realtime" : "smooth"),
   "#fullscreen": () => (document.fullscreenElement ? document.exitFullscreen() : stage.requestFullscreen()),
 })) {
   findElement(selector).addEventListener("click", handleClick);
 }
+document.addEventListener("keydown", handleKey);
+// A control that a pointer has pressed must not keep the focus, or Space would press it again.
+stage.addEventListener("click", ({ detail, target }) => detail > 0 && /** @type {Element} */ (target).closest("button")?.blur());
 quality.addEventListener("change", () => player.setRendition(quality.value));
 // A touch wakes the controls only at its click, so it cannot also press one that was invisible.
 stage.addEventListener("click", () => ((lastInputAt = performance.now()), render()));
