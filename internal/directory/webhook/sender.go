@@ -34,10 +34,8 @@ const (
 	maxBatchSize     = 500
 	maxResponseBytes = 64 << 10
 	attemptTimeout   = 10 * time.Second
-	// With these, a batch is retried for about 10 minutes.
-	maxAttemptCount = 16
-	firstRetryDelay = time.Second
-	maxRetryDelay   = time.Minute
+	// maxBodySize, in bytes of events, is below the 100 kB that common servers accept by default.
+	maxBodySize = 90_000
 )
 
 // Event is one change of one show.
@@ -125,59 +123,56 @@ func (s *Sender) Run(ctx context.Context, queue Queue) {
 	}
 }
 
+// batch is the first events of a receiver's queue.
+type batch struct {
+	events           []Event
+	first, lostCount uint64 // see Queue.ListEvents
+}
+
+// readBatch returns as many events as fit maxBatchSize and maxBodySize.
+func (r *receiver) readBatch(queue Queue) (b batch) {
+	var queued []state.Event
+	queued, b.first, b.lostCount = queue.ListEvents(r.key, maxBatchSize)
+	size := 0
+	for index, event := range queued {
+		number := *cmp.Or(event.OriginalNumber, new(b.first+uint64(index)))
+		event.OriginalNumber = nil
+		added := Event{ID: fmt.Sprintf("%s/%d/%s/%d", event.Stream, event.Show, event.Type, number), Event: event}
+		encoded, _ := json.Marshal(added) // postEvents reports an error
+		if size += len(encoded) + len(","); size > maxBodySize {
+			break
+		}
+		b.events = append(b.events, added)
+	}
+	return b
+}
+
 // deliverNextBatch leaves the batch in queue if ctx ends first, so that the next leader sends it.
 func (r *receiver) deliverNextBatch(ctx context.Context, queue Queue) {
-	queued, first, lostCount := queue.ListEvents(r.key, maxBatchSize)
-	if len(queued) == 0 {
+	done, droppedCount, err := r.deliverEvents(ctx, queue)
+	if len(done.events) == 0 {
 		return
 	}
-	r.droppedCount.Add(float64(lostCount))
-	if lostCount > 0 {
-		r.logger.Error("webhook events dropped", "count", lostCount, "error", "the queue was full")
+	r.deliveredCount.Add(float64(len(done.events) - droppedCount))
+	r.droppedCount.Add(float64(done.lostCount) + float64(droppedCount))
+	if done.lostCount > 0 {
+		r.logger.Error("webhook events dropped", "count", done.lostCount, "error", "the queue was full")
 	}
-	events := make([]Event, len(queued))
-	for index, event := range queued {
-		number := *cmp.Or(event.OriginalNumber, new(first+uint64(index)))
-		event.OriginalNumber = nil
-		events[index] = Event{ID: fmt.Sprintf("%s/%d/%s/%d", event.Stream, event.Show, event.Type, number), Event: event}
+	if droppedCount > 0 {
+		r.logger.Error("webhook events dropped", "count", droppedCount, "error", err)
 	}
-	switch err := r.deliverBatch(ctx, events); {
-	case err == nil:
-		r.deliveredCount.Add(float64(len(events)))
-	case ctx.Err() != nil:
-		return
-	default:
-		r.droppedCount.Add(float64(len(events)))
-		r.logger.Error("webhook events dropped", "count", len(events), "error", err)
-	}
-	if err := queue.RecordDelivery(ctx, state.EventDelivery{Receiver: r.key, Next: first + uint64(len(events))}); err != nil && ctx.Err() == nil {
+	delivery := state.EventDelivery{Receiver: r.key, Next: done.first + uint64(len(done.events))}
+	if err := queue.RecordDelivery(ctx, delivery); err != nil && ctx.Err() == nil {
 		r.logger.Warn("a webhook delivery was not committed, and may be repeated", "error", err)
 	}
 }
 
-func (r *receiver) deliverBatch(ctx context.Context, events []Event) error {
+// postEvents returns errors without the URL, which may be a credential.
+func (r *receiver) postEvents(ctx context.Context, events []Event) error {
 	body, err := json.Marshal(Batch{Version: formatVersion, Events: events})
 	if err != nil {
 		return err
 	}
-	for attempt, delay := 1, firstRetryDelay; ; attempt, delay = attempt+1, min(2*delay, maxRetryDelay) {
-		err := r.postBody(ctx, body)
-		if err == nil || attempt == maxAttemptCount {
-			return err
-		}
-		if attempt == 1 {
-			r.logger.Warn("webhook failed; retrying", "error", err)
-		}
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-}
-
-// postBody returns errors without the URL, which may be a credential.
-func (r *receiver) postBody(ctx context.Context, body []byte) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, r.URL, bytes.NewReader(body))
 	if err != nil {
 		return errors.New("the url is malformed")
@@ -193,7 +188,7 @@ func (r *receiver) postBody(ctx context.Context, body []byte) error {
 	defer response.Body.Close()
 	io.CopyN(io.Discard, response.Body, maxResponseBytes) // only so that the connection can be reused
 	if response.StatusCode/100 != 2 {
-		return fmt.Errorf("status is %d, expected 2xx", response.StatusCode)
+		return newStatusError(response)
 	}
 	return nil
 }
