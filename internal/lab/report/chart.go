@@ -12,12 +12,14 @@ import (
 
 // Chart geometry in SVG user units.
 const (
-	chartWidth     = 900
-	marginLeft     = 56
-	marginRight    = 20
-	marginTop      = 66
-	marginBottom   = 28
-	characterWidth = 6.6
+	chartWidth       = 900
+	narrowChartWidth = 360 // for a phone
+	lineHeight       = 18
+	marginLeft       = 56
+	marginRight      = 20
+	marginTop        = 66 // with one line each for the title and the legend
+	marginBottom     = 28
+	characterWidth   = 6.6
 )
 
 const chartStyle = `svg{color:#222;background:#fff;--fault:#a00}@media(prefers-color-scheme:dark){svg{color:#ddd;background:#16181c;--fault:#ff8a80}}`
@@ -52,15 +54,16 @@ type chart struct {
 // canvas maps a chart's data to coordinates and collects its markup.
 type canvas struct {
 	strings.Builder
-	maxSecond, maxValue, bottom float64
+	maxSecond, maxValue float64
+	width, top, bottom  float64
 }
 
 func (c *canvas) scaleX(second float64) float64 {
-	return marginLeft + second/c.maxSecond*(chartWidth-marginLeft-marginRight)
+	return marginLeft + second/c.maxSecond*(c.width-marginLeft-marginRight)
 }
 
 func (c *canvas) scaleY(value float64) float64 {
-	return c.bottom - value/c.maxValue*(c.bottom-marginTop)
+	return c.bottom - value/c.maxValue*(c.bottom-c.top)
 }
 
 func (c *canvas) drawText(x, y float64, attributes, text string) {
@@ -107,7 +110,7 @@ func (t trace) splitPoints(points []string) [][]string {
 }
 
 // renderSVG returns a standalone SVG document with no script or external reference.
-func (c chart) renderSVG() string {
+func (c chart) renderSVG(width float64) string {
 	// upperEdges holds the values to draw: for an area, its stacked upper edge.
 	upperEdges, stacked, peak := make([][]float64, len(c.traces)), make([]float64, c.secondCount), 1.0
 	for index, entry := range c.traces {
@@ -121,12 +124,13 @@ func (c chart) renderSVG() string {
 		peak = slices.Max(append([]float64{peak}, upperEdges[index]...))
 	}
 	valueStep := chooseStep(peak, 5)
-	output := &canvas{maxSecond: float64(max(1, c.secondCount)), maxValue: math.Ceil(peak*1.02/valueStep) * valueStep, bottom: c.height - marginBottom}
-	fmt.Fprintf(output, `<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 %d %g" width="%[1]d" height="%[2]g" role="img" font-family="sans-serif" font-size="12" fill="currentColor">`+
-		"\n<title>%[3]s</title>\n<style>%[4]s</style>\n", chartWidth, c.height, html.EscapeString(c.title), chartStyle)
-	output.drawText(marginLeft, 20, `font-size="14" font-weight="bold"`, c.title)
-	output.drawAxes(valueStep)
+	output := &canvas{maxSecond: float64(max(1, c.secondCount)), maxValue: math.Ceil(peak*1.02/valueStep) * valueStep}
+	output.width, output.top = width, marginTop
+	output.drawTitle(c.title)
 	output.drawLegend(c.traces)
+	height := c.height + output.top - marginTop
+	output.bottom = height - marginBottom
+	output.drawAxes(valueStep)
 	lowerEdge := make([]float64, c.secondCount)
 	for index, entry := range c.traces {
 		points, element := output.listPoints(upperEdges[index]), "polyline"
@@ -140,7 +144,23 @@ func (c chart) renderSVG() string {
 		}
 	}
 	output.drawFaults(c.faults)
-	return output.String() + "</svg>\n"
+	const format = `<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 %g %g" width="%[1]g" height="%[2]g" role="img" ` +
+		`font-family="sans-serif" font-size="12" fill="currentColor">` + "\n<title>%s</title>\n<style>%s</style>\n%s</svg>\n"
+	return fmt.Sprintf(format, width, height, html.EscapeString(c.title), chartStyle, output.String())
+}
+
+// drawTitle and drawLegend lower c.top for each further line that they need.
+func (c *canvas) drawTitle(title string) {
+	const boldCharacterWidth, attributes = 1.25 * characterWidth, `font-size="14" font-weight="bold"`
+	line := ""
+	for word := range strings.FieldsSeq(title) {
+		if line != "" && marginLeft+boldCharacterWidth*float64(len(line+word)) > c.width {
+			c.drawText(marginLeft, c.top-46, attributes, strings.TrimSpace(line))
+			c.top, line = c.top+lineHeight, ""
+		}
+		line += word + " "
+	}
+	c.drawText(marginLeft, c.top-46, attributes, strings.TrimSpace(line))
 }
 
 func (c *canvas) drawAxes(valueStep float64) {
@@ -148,7 +168,7 @@ func (c *canvas) drawAxes(valueStep float64) {
 		c.drawLine(c.scaleX(0), c.scaleY(value), c.scaleX(c.maxSecond), c.scaleY(value), `stroke="#888" stroke-opacity="0.3"`)
 		c.drawText(marginLeft-6, c.scaleY(value)+4, `text-anchor="end"`, formatTick(value))
 	}
-	for second, step := 0.0, chooseStep(c.maxSecond, 12); second <= c.maxSecond; second += step {
+	for second, step := 0.0, chooseStep(c.maxSecond, c.width/75); second <= c.maxSecond; second += step {
 		c.drawLine(c.scaleX(second), c.bottom, c.scaleX(second), c.bottom+4, `stroke="#888"`)
 		c.drawText(c.scaleX(second), c.bottom+18, `text-anchor="middle"`, fmt.Sprintf("%.5g s", second))
 	}
@@ -157,12 +177,16 @@ func (c *canvas) drawAxes(valueStep float64) {
 func (c *canvas) drawLegend(traces []trace) {
 	x := float64(marginLeft)
 	for _, entry := range traces {
-		if entry.style == styleArea {
-			fmt.Fprintf(c, "<rect x=\"%.1f\" y=\"31\" width=\"18\" height=\"10\" %s/>\n", x, entry.formatPaint())
-		} else {
-			c.drawLine(x, 36, x+18, 36, entry.formatPaint())
+		if x+23+characterWidth*float64(len(entry.name)) > c.width {
+			x, c.top = marginLeft, c.top+lineHeight
 		}
-		c.drawText(x+23, 40, "", entry.name)
+		y := c.top - 30
+		if entry.style == styleArea {
+			fmt.Fprintf(c, "<rect x=\"%.1f\" y=\"%g\" width=\"18\" height=\"10\" %s/>\n", x, y-5, entry.formatPaint())
+		} else {
+			c.drawLine(x, y, x+18, y, entry.formatPaint())
+		}
+		c.drawText(x+23, y+4, "", entry.name)
 		x += 40 + characterWidth*float64(len(entry.name))
 	}
 }
@@ -173,14 +197,14 @@ func (c *canvas) drawFaults(faults []verify.FaultMark) {
 	for _, fault := range faults {
 		x, label := c.scaleX(fault.StartS), fmt.Sprintf("#%d %s", fault.Index, fault.Action)
 		labelEnd := x + characterWidth*float64(len(label))
-		if labelEnd > chartWidth || slices.ContainsFunc(faults, func(other verify.FaultMark) bool {
+		if labelEnd > c.width || slices.ContainsFunc(faults, func(other verify.FaultMark) bool {
 			return other.StartS > fault.StartS && c.scaleX(other.StartS) < labelEnd
 		}) {
 			label = fmt.Sprintf("#%d", fault.Index)
 		}
-		c.drawLine(x, marginTop-2, x, c.bottom, `style="stroke:var(--fault)" stroke-opacity="0.6" stroke-dasharray="2 3"`)
-		c.drawLine(x, marginTop-2, max(x+2, c.scaleX(fault.EndS)), marginTop-2, `style="stroke:var(--fault)" stroke-opacity="0.5" stroke-width="4"`)
-		c.drawText(x-2, marginTop-8, `style="fill:var(--fault)" font-size="11"`, label)
+		c.drawLine(x, c.top-2, x, c.bottom, `style="stroke:var(--fault)" stroke-opacity="0.6" stroke-dasharray="2 3"`)
+		c.drawLine(x, c.top-2, max(x+2, c.scaleX(fault.EndS)), c.top-2, `style="stroke:var(--fault)" stroke-opacity="0.5" stroke-width="4"`)
+		c.drawText(x-2, c.top-8, `style="fill:var(--fault)" font-size="11"`, label)
 	}
 }
 

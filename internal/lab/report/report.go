@@ -34,9 +34,11 @@ func WriteFiles(directory string, verdict *verify.Report, tables ...breakdown.Ta
 	if err != nil {
 		return fmt.Errorf("encode %s: %w", JSONFile, err)
 	}
-	var plots []template.HTML
+	type plot struct{ Wide, Narrow template.HTML } // renderSVG escapes all text.
+	var plots []plot
 	for _, chart := range listCharts(verdict) {
-		plots = append(plots, template.HTML(chart.renderSVG())) // renderSVG escapes all text.
+		wide, narrow := chart.renderSVG(chartWidth), chart.renderSVG(narrowChartWidth)
+		plots = append(plots, plot{template.HTML(wide), template.HTML(narrow)})
 	}
 	var page bytes.Buffer
 	err = pageTemplate.Execute(&page, map[string]any{
@@ -50,7 +52,7 @@ func WriteFiles(directory string, verdict *verify.Report, tables ...breakdown.Ta
 	return errors.Join(
 		os.WriteFile(filepath.Join(directory, JSONFile), append(data, '\n'), 0o644),
 		os.WriteFile(filepath.Join(directory, HTMLFile), page.Bytes(), 0o644),
-		os.WriteFile(filepath.Join(directory, PlotFile), []byte(plots[0]), 0o644))
+		os.WriteFile(filepath.Join(directory, PlotFile), []byte(plots[0].Wide), 0o644))
 }
 
 // The palette is Okabe and Ito's, which stays distinct under colour blindness.

@@ -140,3 +140,32 @@ func TestFailureNamesTheFaultAndItsEffectFirst(t *testing.T) {
 		}
 	}
 }
+
+func TestMetricWithoutSamplesIsNotShownAsZero(t *testing.T) {
+	verdict := newVerdict(1)
+	verdict.Metrics.Unmeasured = []string{"part_delay_p99_s"}
+	rows := listMetricRows(verdict)
+	for _, expected := range []row{{Name: "part_delay_p99_s", Value: "not measured"}, {Name: "wait_p99_s", Value: "0"}} {
+		if !slices.Contains(rows, expected) {
+			t.Errorf("the rows %v lack %v", rows, expected)
+		}
+	}
+}
+
+func TestNarrowPlotContainsItsText(t *testing.T) {
+	var plot struct {
+		Texts []struct {
+			X    float64 `xml:"x,attr"`
+			Text string  `xml:",chardata"`
+			End  string  `xml:"text-anchor,attr"`
+		} `xml:"text"`
+	}
+	if err := xml.Unmarshal([]byte(listCharts(newVerdict(290))[0].renderSVG(narrowChartWidth)), &plot); err != nil || len(plot.Texts) == 0 {
+		t.Fatalf("the plot has %d texts, and the error is %v", len(plot.Texts), err)
+	}
+	for _, text := range plot.Texts {
+		if end := text.X + characterWidth*float64(len(text.Text)); text.End == "" && end > narrowChartWidth {
+			t.Errorf("%q ends at %.0f, beyond %d", text.Text, end, narrowChartWidth)
+		}
+	}
+}

@@ -54,16 +54,22 @@ func listPromiseRows(verdict *verify.Report) []row {
 // listMetricRows returns the metrics that have a limit, then the others.
 func listMetricRows(verdict *verify.Report) []row {
 	var rows []row
+	formatMetric := func(name string, value float64) string {
+		if slices.Contains(verdict.Metrics.Unmeasured, name) {
+			return "not measured"
+		}
+		return formatValue(value)
+	}
 	for _, limit := range verdict.Limits {
 		bound := "at most "
 		if limit.IsMinimum {
 			bound = "at least "
 		}
-		rows = append(rows, row{formatStatus(limit.Passed), limit.Name, formatValue(limit.Value), bound + formatValue(limit.Limit)})
+		rows = append(rows, row{formatStatus(limit.Passed), limit.Name, formatMetric(limit.Name, limit.Value), bound + formatValue(limit.Limit)})
 	}
 	for _, metric := range verdict.Metrics.ListScalars() {
 		if !slices.ContainsFunc(rows, func(r row) bool { return r.Name == metric.Name }) {
-			rows = append(rows, row{Name: metric.Name, Value: formatValue(metric.Value)})
+			rows = append(rows, row{Name: metric.Name, Value: formatMetric(metric.Name, metric.Value)})
 		}
 	}
 	return rows

@@ -49,6 +49,8 @@ type Metrics struct {
 	ExcusedShare          float64   `json:"excused_share"`
 
 	MissedShareByClass ClassShares `json:"missed_share_by_class"`
+	// Unmeasured names the metrics that had no sample, and are therefore 0.
+	Unmeasured []string `json:"unmeasured,omitempty"`
 }
 
 // Scalar is a metric with a single value, under its name in report.json.
@@ -90,6 +92,7 @@ func (m Metrics) ListScalars() []Scalar {
 
 func (r *run) computeMetrics(details *Details) Metrics {
 	getP99 := func(h *histogram) float64 { return float64(h.getPercentile(99)) / 1000 }
+	ackDelays := r.measureAckDelays(details)
 	metrics := Metrics{
 		JoinAnswerP99S:        getP99(&r.clients.JoinAnswer),
 		UnansweredJoins:       r.clients.Counters.UnansweredJoins,
@@ -105,13 +108,14 @@ func (r *run) computeMetrics(details *Details) Metrics {
 		FirstPictureP50S:      float64(r.clients.FirstPicture.getPercentile(50)) / 1000,
 		FirstPictureP95S:      float64(r.clients.FirstPicture.getPercentile(95)) / 1000,
 		ExcusedShare:          r.computeExcusedShare(),
-		AckP99S:               getP99(r.measureAckDelays(details)),
+		AckP99S:               getP99(ackDelays),
 		FullLadderShareAtEnd:  r.computeFullLadderShare(),
 		GroupFairness:         r.computeFairness(),
 		OriginReadsPerSegment: r.countOriginReads(),
 		SiteBitsRatio:         float64(r.countSiteBytes()) / float64(max(1, r.clients.SitePayloadSize)),
 		PeakBroadcasters:      slices.Max(r.countSendingBroadcasters()),
 	}
+	metrics.Unmeasured = r.listUnmeasured(ackDelays)
 	metrics.Goodput, metrics.Reach = r.computeWindows()
 	metrics.MissedShareByClass = ClassShares{
 		Viewers:      r.computeMissedShares(scenario.TierViewer),

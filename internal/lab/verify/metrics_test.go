@@ -47,6 +47,9 @@ func TestMetricsOfAKnownRun(t *testing.T) {
 		AckP99S: 0.1, AckedShare: 59.0 / 60, FullLadderShareAtEnd: 1, GroupFairness: 1, OriginReadsPerSegment: 5,
 		CloudNodeS: 35, CloudNodesAtEnd: 2, PeakViewers: 2, PeakBroadcasters: 1,
 		FirstPictureP50S: 0.8, FirstPictureP95S: 5.5,
+		Unmeasured: []string{
+			"first_part_p99_s", "hls_part_delay_p99_s", "part_delay_p50_s", "part_delay_p99_s", "part_delay_worst_s", "site_bits_ratio",
+		},
 		MissedShareByClass: ClassShares{Viewers: map[string]float64{}, Broadcasters: map[string]float64{}},
 	}
 	if difference := cmp.Diff(expected, report.Metrics, cmpopts.EquateApprox(0, 1e-9)); difference != "" {
