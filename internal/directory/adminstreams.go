@@ -225,6 +225,7 @@ func (t *term) describeIngest(name string, now time.Duration) (ingest *admin.Ing
 		}
 		best, ingest = report, &admin.Ingest{
 			Gateway: node.ID, QueueReason: report.QueueReason, Bitrate: uint64(report.Kbps) * 1000, FrameRate: report.FrameRate,
+			SlowSpeed:               report.SlowSpeed,
 			KeyframeIntervalSeconds: float64(report.KeyframeIntervalMillis) / 1000, SilenceSeconds: float64(report.SilenceMillis) / 1000, AckBacklog: report.AckBacklog,
 		}
 	})

@@ -13,6 +13,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/directory/health"
 	"github.com/vokalo-live/vokalo/internal/directory/leader"
 	"github.com/vokalo-live/vokalo/internal/directory/protocol"
+	"github.com/vokalo-live/vokalo/internal/directory/scan"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -151,15 +152,21 @@ func (t *term) recordChanges(changes health.Changes, now time.Time) {
 		t.logger.Warn("problem started", "kind", problem.Kind, "node", problem.Node, "summary", problem.Summary)
 		var streams []topology.StreamReport
 		for id := range strings.SplitSeq(problem.Node, ",") {
-			t.mutex.Lock()
-			reported := t.getLastStreams(id)
-			t.mutex.Unlock()
-			streams = append(streams, reported...)
+			streams = append(streams, t.listCarriedStreams(id)...)
 		}
 		started.Incidents = append(started.Incidents, health.NewIncident(problem, streams))
 	}
 	if t.journal.ApplyBatch(started); len(started.Incidents) > 0 { // the next leader ends them if it has to
 		go t.pushEntries(started)
+	}
+	for _, problem := range changes.Grown {
+		t.journal.RaiseIncident(problem)
+	}
+	t.mutex.Lock()
+	outage, hasOutage := t.outages.TakeIncident(now)
+	t.mutex.Unlock()
+	if hasOutage {
+		t.journal.AddIncident(outage)
 	}
 	for _, problem := range changes.Ended {
 		t.logger.Info("problem ended", "kind", problem.Kind, "node", problem.Node, "since", problem.Since)
@@ -167,12 +174,30 @@ func (t *term) recordChanges(changes health.Changes, now time.Time) {
 	}
 }
 
-// getLastStreams returns the immutable list of streams that a node last reported. It needs server.mutex.
-func (t *term) getLastStreams(id string) []topology.StreamReport {
-	if node := t.state.Nodes[id]; node != nil && t.tracker.GetSession(node) != nil {
-		return t.tracker.GetSession(node).LastStreams
+// listCarriedStreams returns the streams that a node last reported. An origin has no viewers of its own, so its streams
+// get those of the whole cluster. It takes server.mutex.
+func (t *term) listCarriedStreams(id string) (streams []topology.StreamReport) {
+	t.mutex.Lock()
+	node, totals := t.state.Nodes[id], t.tracker.GetStreamTotals()
+	if node != nil && t.tracker.GetSession(node) != nil {
+		streams = t.tracker.GetSession(node).LastStreams
 	}
-	return nil
+	isOrigin := node != nil && node.Role == topology.RoleOrigin
+	t.mutex.Unlock()
+	if isOrigin {
+		streams = slices.Clone(streams)
+		for index, stream := range scan.Locking(&t.mutex, slices.All(streams)) {
+			streams[index].Viewers = totals[stream.Stream].ViewerCount
+		}
+	}
+	return streams
+}
+
+// recordHeartbeatArrival passes heartbeat to the meter of the directory's outages. It takes server.mutex.
+func (t *term) recordHeartbeatArrival(heartbeat *protocol.Heartbeat) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.outages.AddHeartbeat(time.Now(), heartbeat.NodeID, heartbeat.AnswerGap)
 }
 
 // recordPause enters a pause that heartbeat is the first to report. It precedes the heartbeat's other effects,
@@ -189,9 +214,11 @@ func (t *term) recordPause(heartbeat *protocol.Heartbeat) {
 	if isNew {
 		t.reportedPauses[node.ID] = *pause
 	}
-	streams := t.getLastStreams(heartbeat.NodeID)
 	t.mutex.Unlock()
-	if isNew && t.journal.AddIncident(health.NewPauseIncident(heartbeat.NodeID, *pause, streams)) {
+	if !isNew {
+		return
+	}
+	if t.journal.AddIncident(health.NewPauseIncident(heartbeat.NodeID, *pause, t.listCarriedStreams(heartbeat.NodeID))) {
 		t.logger.Warn("node was paused", "node", heartbeat.NodeID, "duration", pause.Duration)
 	}
 }

@@ -205,6 +205,7 @@ func (t *term) handleHeartbeat(ctx context.Context, peer auth.Identity, heartbea
 		}
 	}
 	t.addDuplicateFault(heartbeat)
+	t.recordHeartbeatArrival(heartbeat)
 	t.recordPause(heartbeat)
 	reply, encodeCheckpoint, err := t.answerHeartbeat(ctx, peer.Role, heartbeat)
 	if peer.Role == topology.RoleOrigin {

@@ -42,6 +42,7 @@ type term struct {
 	// deferredAt has, by node, when the activation of a new process was last deferred for one that has not reported.
 	deferredAt  map[string]time.Duration
 	cueRequests cueRequestLog
+	outages     health.OutageMeter
 
 	timelineMutex sync.Mutex // taken before server.mutex
 	timeline      health.Timeline

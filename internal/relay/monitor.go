@@ -94,6 +94,7 @@ func (r *relay) makeHeartbeat(includeStreams bool) topology.Report {
 	report, now := r.GetReport(includeStreams), time.Now()
 	report.WallTime, report.Faults, report.Events = now.UnixMilli(), r.listFaults(now), r.events.TakeEvents()
 	report.Faults = append(report.Faults, r.Admission.ListHealthFaults()...)
+	report.Faults = append(report.Faults, r.gateway.ListFaults(now)...)
 	r.reportLadders(&report)
 	report.RecentEnds = r.gateway.ListRecentEnds(now)
 	if includeStreams {

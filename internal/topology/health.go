@@ -15,6 +15,7 @@ const (
 	FaultIsolated            FaultKind = "relay_isolated"
 	FaultUpstreamShort       FaultKind = "upstream_short"
 	FaultPenalized           FaultKind = "relay_penalized"
+	FaultStreamContested     FaultKind = "stream_contested"
 	FaultLadderMissing       FaultKind = "ladder_missing"
 	FaultDiskLow             FaultKind = "disk_low"
 	FaultDiskFull            FaultKind = "disk_full"
@@ -59,6 +60,8 @@ type IngestReport struct {
 	KeyframeIntervalMillis uint32  `json:"keyframe_ms,omitempty"`
 	SilenceMillis          uint32  `json:"silence_ms,omitempty"` // since the latest chunk, once the next is overdue
 	AckBacklog             int     `json:"backlog,omitempty"`
+	// SlowSpeed is media time over real time while the input lastingly falls behind, and otherwise 0.
+	SlowSpeed float32 `json:"slow_speed,omitempty"`
 
 	AcceptsCues bool   `json:"accepts_cues,omitempty"`
 	CueID       uint32 `json:"cue,omitempty"` // of the latest cue that this connection was sent

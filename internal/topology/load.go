@@ -113,6 +113,7 @@ type StreamReport struct {
 	Stream     string  `json:"stream"`
 	Viewers    int     `json:"viewers,omitempty"`
 	ParentRate float64 `json:"parent_rate,omitempty"`
+	HasEncoder bool    `json:"encoder,omitempty"` // a stock encoder is connected to the relay
 	// Ingest is set by the stream's gateway.
 	Ingest *IngestReport `json:"ingest,omitempty"`
 	// An origin sets the following for every broadcast that has not ended or expired.

@@ -91,6 +91,13 @@ func TestFindAndEndBroadcast(t *testing.T) {
 	f.page.clickButton("confirmation", "End broadcast")
 	harness.WaitUntil(t, "the publisher is stopped", publishers[3].hasExited.Load)
 	f.page.waitForText("stream", `shop-03 ended(?s).*stream ended by an operator epoch=\d+ revoked=true`)
+	f.startPublisher("shop-031")
+	f.page.setInput("stream-search", "shop-0")
+	f.page.waitForText("streams", `shop-031\s+live`)
+	f.page.setInput("stream-search", "shop-03")
+	f.page.waitForText("streams", `^Stream.*\s+shop-031\s+live\s+0\s*$`)
+	f.page.waitForText("stream", `^shop-03 ended`)
+	f.page.requireTrue("scrollTo(0, 9999), scrollY > 0 && readiness.getBoundingClientRect().top >= 0")
 	if publishers[4].hasExited.Load() {
 		t.Error("another publisher has stopped")
 	}

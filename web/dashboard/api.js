@@ -23,7 +23,7 @@
  * @typedef {{id: string, tier: string, region?: string, hall?: string, shard: number, state: string, live: boolean,
  *   incarnation: number, last_report?: Report}} ClusterNode
  * @typedef {{gateway: string, queue_reason?: string, bitrate?: number, frame_rate?: number, keyframe_interval_s?: number,
- *   silence_s?: number, ack_backlog: number}} Ingest
+ *   silence_s?: number, slow_speed?: number, ack_backlog: number}} Ingest
  * @typedef {{time: string, node: string, warning?: boolean, message: string, detail?: string}} StreamEvent
  * @typedef {{name: string, epoch: number, state: string, shard: number, viewer_count: number,
  *   holders: {slot: string, node: string, token: number}[], ingest?: Ingest, events?: StreamEvent[],

@@ -26,7 +26,7 @@ function describeReach({ stream_count: streamCount, viewer_count: viewerCount, s
 export function createStreamIncident(incident) {
   const [{ duties, viewer_count: viewerCount }] = incident.streams ?? [];
   const audience = viewerCount ? `, for ${formatQuantity(viewerCount, "viewer")}` : "";
-  return createIncident(incident, `It was this stream's ${duties.join(" and ")}${audience}.`);
+  return createIncident(incident, `It was this stream's ${duties.join(" and ").replace("encoder", "encoder's relay")}${audience}.`);
 }
 
 /** @param {Incident[]} incidents the latest first */

@@ -12,7 +12,7 @@ const LONG_KEYFRAME_INTERVAL_SECONDS = 4.1;
 /** @type {Record<string, string>} */
 const STATE_SEVERITIES = { live: "good", interrupted: "warning", queued: "warning", no_origin: "bad" };
 
-/** "" selects the first stream of the next list. The panel then stays on it, so that its button keeps its target. */
+/** "" selects the stream whose name is the search, or else the first of the next list. The panel then stays on it, so that its button keeps its target. */
 let selectedName = "";
 /** The parameter "after" of each page before this one, and of this one. */
 let cursors = [""];
@@ -60,6 +60,7 @@ function createIngest(ingest) {
   const { bitrate, keyframe_interval_s: interval, silence_s: silence } = ingest;
   return createElement("div", "facts", createFact("Gateway", ingest.gateway),
     silence ? createFact("No input for", formatSeconds(silence), "bad") : createFact("Bitrate", bitrate && formatSI(bitrate, "bit/s")),
+    ...(ingest.slow_speed ? [createFact("Too slow", `${ingest.slow_speed} × real time`, "bad")] : []),
     createFact("Frames/s", ingest.frame_rate),
     createFact("Keyframe interval", interval && formatSeconds(interval), (interval ?? 0) > LONG_KEYFRAME_INTERVAL_SECONDS ? "warning" : ""),
     createFact("Unacked segments", ingest.ack_backlog));
@@ -118,7 +119,8 @@ export async function refreshStreams(nodes) {
   allNodes = nodes;
   const query = new URLSearchParams({ search, order: getInput("stream-order").value, limit: String(PAGE_SIZE), after: cursors.at(-1) ?? "" });
   const page = await callApi(`streams?${query}`);
-  const details = await fetchStream(selectedName || (page.streams[0]?.name ?? search));
+  const firstName = selectedName ? "" : (page.streams[0]?.name ?? "");
+  const details = (await fetchStream(selectedName || search)) ?? (await fetchStream(firstName));
   if (number !== refreshCount) {
     return;
   }

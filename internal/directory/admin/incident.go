@@ -8,6 +8,7 @@ import (
 
 // The values of TouchedStream.Duties.
 const (
+	DutyEncoder = "encoder" // it has the connection of a stock encoder, whose gateway is another relay
 	DutyGateway = "gateway"
 	DutyOrigin  = "origin"
 	DutyParent  = "parent"
@@ -19,7 +20,8 @@ type Incident struct {
 	Problem
 	// Until is zero while the problem is active.
 	Until time.Time `json:"until,omitzero"`
-	// ViewerCount is the node's own viewers, and StreamCount the streams for which it had any duty.
+	// ViewerCount is a relay's own viewers or all those of an origin's streams, and
+	// StreamCount the streams for which it had any duty.
 	ViewerCount int `json:"viewer_count"`
 	StreamCount int `json:"stream_count"`
 	// Streams has the most watched of those streams first. In a Stream, it has only that one.
@@ -30,7 +32,7 @@ type Incident struct {
 type TouchedStream struct {
 	Name   string   `json:"name"`
 	Duties []string `json:"duties"`
-	// ViewerCount is the stream's viewers on that node.
+	// ViewerCount is the stream's viewers on that node, or all of them for an origin.
 	ViewerCount int `json:"viewer_count,omitempty"`
 }
 

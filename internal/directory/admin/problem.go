@@ -21,6 +21,8 @@ type Problem struct {
 	Node    string `json:"node,omitempty"`
 	Summary string `json:"summary"`
 	Effect  string `json:"effect"`
+	// Size is the figure in Summary, for a problem that varies. An incident keeps the highest, with its Summary.
+	Size float64 `json:"size,omitempty"`
 	// Runbook is a heading of docs/runbook.md.
 	Runbook string `json:"runbook"`
 	// Since is when a leader first saw the problem.

@@ -206,6 +206,8 @@ type Ingest struct {
 	KeyframeIntervalSeconds float64 `json:"keyframe_interval_s,omitempty"`
 	SilenceSeconds          float64 `json:"silence_s,omitempty"` // since the latest chunk, once the next is overdue
 	AckBacklog              int     `json:"ack_backlog"`
+	// SlowSpeed is media time over real time while the input lastingly falls behind, and otherwise 0.
+	SlowSpeed float32 `json:"slow_speed,omitempty"`
 }
 
 // Event is a node's log record about a stream.

@@ -41,6 +41,7 @@ type Session struct {
 	// These are the fields of protocol.Heartbeat.
 	exitedBootIDs []uint64
 	holdsAddress  bool
+	answerGap     time.Duration
 
 	view           atomic.Pointer[topology.View]
 	loads          atomic.Pointer[topology.Loads]
@@ -142,6 +143,7 @@ func (s *Session) makeHeartbeat(reporter topology.Reporter, hasStreams bool) *pr
 	if hasStreams && s.description.Role == topology.RoleOrigin {
 		s.previous.recordReport(heartbeat.Report)
 	}
+	heartbeat.AnswerGap = s.answerGap
 	heartbeat.PreviousStreams = s.previous.streams
 	s.handover.fillHeartbeat(heartbeat)
 	heartbeat.EnrollmentAuthority = s.enrollmentAuthority
@@ -154,7 +156,9 @@ func (s *Session) makeHeartbeat(reporter topology.Reporter, hasStreams bool) *pr
 
 // applyReply applies the leader's reply. retryNow asks for an immediate second activation attempt.
 func (s *Session) applyReply(now time.Time, heartbeat *protocol.Heartbeat, reply *protocol.HeartbeatReply) (hasChanged, retryNow bool, err error) {
-	s.clusterClock.Store(&clockSample{wallTime: reply.WallTime, receivedAt: now})
+	if previous := s.clusterClock.Swap(&clockSample{wallTime: reply.WallTime, receivedAt: now}); previous != nil {
+		s.answerGap = now.Sub(previous.receivedAt)
+	}
 	if heartbeat.Activate != nil && !reply.Activated {
 		retryNow = s.recordedIncarnation != reply.Incarnation
 		s.recordedIncarnation = reply.Incarnation

@@ -40,6 +40,8 @@ func listDuties(stream topology.StreamReport) (duties []string) {
 	}
 	if stream.Ingest != nil && stream.Ingest.QueueReason == "" {
 		duties = append(duties, admin.DutyGateway)
+	} else if stream.HasEncoder {
+		duties = append(duties, admin.DutyEncoder)
 	}
 	if stream.ParentRate > 0 {
 		duties = append(duties, admin.DutyParent)

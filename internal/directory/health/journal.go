@@ -90,12 +90,14 @@ func (j *Journal) ListEvents(stream string) []admin.Event {
 	return j.events.List(stream)
 }
 
-// AddIncident adds incident, or replaces the active one of the same problem. It reports whether that changed anything.
+// AddIncident adds incident, or replaces the active one of the same problem if it has ended or grown.
+// It reports whether that changed anything.
 func (j *Journal) AddIncident(incident admin.Incident) bool {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	if index := j.findIncident(incident.Problem); index >= 0 {
-		if !j.incidents[index].Until.IsZero() || incident.Until.IsZero() {
+		known := j.incidents[index]
+		if !known.Until.IsZero() || incident.Until.IsZero() && incident.Size <= known.Size {
 			return false
 		}
 		j.removeIncident(index)
@@ -110,14 +112,26 @@ func (j *Journal) AddIncident(incident admin.Incident) bool {
 	return true
 }
 
+// RaiseIncident gives the incident of problem its summary, unless that has had a higher size.
+func (j *Journal) RaiseIncident(problem admin.Problem) {
+	raised := j.getIncident(problem)
+	raised.Problem = problem
+	j.AddIncident(raised)
+}
+
+// getIncident returns a copy of the incident of problem, or else a new one.
+func (j *Journal) getIncident(problem admin.Problem) admin.Incident {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	if index := j.findIncident(problem); index >= 0 {
+		return *j.incidents[index].Incident
+	}
+	return admin.Incident{Problem: problem}
+}
+
 // EndIncident ends the incident of problem at now.
 func (j *Journal) EndIncident(problem admin.Problem, now time.Time) {
-	ended := admin.Incident{Problem: problem}
-	j.mutex.Lock()
-	if index := j.findIncident(problem); index >= 0 {
-		ended = *j.incidents[index].Incident
-	}
-	j.mutex.Unlock()
+	ended := j.getIncident(problem)
 	ended.Until = now.UTC().Truncate(time.Second)
 	j.AddIncident(ended)
 }

@@ -120,3 +120,10 @@ func TestNewLeaderContinuesOrEndsActiveIncidents(t *testing.T) {
 		t.Errorf("the changes are %+v", changes)
 	}
 }
+
+func TestIncidentNamesTheRelayOfAnEncoder(t *testing.T) {
+	incident := NewIncident(newDatedProblem("relay", 1), []topology.StreamReport{{Stream: "shop", HasEncoder: true}})
+	if expected := []admin.TouchedStream{{Name: "shop", Duties: []string{admin.DutyEncoder}}}; !reflect.DeepEqual(incident.Streams, expected) {
+		t.Errorf("the streams are %+v, expected %+v", incident.Streams, expected)
+	}
+}

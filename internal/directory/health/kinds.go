@@ -92,6 +92,8 @@ var Kinds = []Kind{
 	{KindViewersQueued, warning, time.Second, "They have no video until capacity arrives. Admitted viewers are not affected.", "Clients are queued"},
 	{KindSellersQueued, warning, time.Second, "They are not on air, although their encoders may be connected.", "Clients are queued"},
 	{string(topology.FaultLadderMissing), warning, 0, "Viewers of these streams cannot start at a lower rendition, so fewer of them fit.", "A stream has no ladder"},
+	{string(topology.FaultStreamContested), warning, 0,
+		"Their viewers see the encoders in turn, with an interruption each time.", "A seller dropped"},
 	{KindClockSkew, warning, 0, "Delays are misjudged. Above 60 s, valid tokens are refused or expired ones accepted.", "A clock is wrong"},
 	{string(topology.FaultCertificateExpiring), warning, 0, "None yet. After that time, new TLS connections to the node fail.", "A certificate expires"},
 }

@@ -43,6 +43,12 @@ func (l *problemList) add(kind, node, format string, arguments ...any) {
 	*l = append(*l, NewProblem(kind, node, format, arguments...))
 }
 
+// addSized is add for a problem whose incident is to keep the summary with the highest size.
+func (l *problemList) addSized(size float64, kind, node, format string, arguments ...any) {
+	l.add(kind, node, format, arguments...)
+	(*l)[len(*l)-1].Size = size
+}
+
 func (l *problemList) addFaults(node string, faults []topology.Fault, ignored ...topology.FaultKind) {
 	for _, fault := range faults {
 		if findKind(string(fault.Kind)) >= 0 && !slices.Contains(ignored, fault.Kind) {
@@ -186,15 +192,18 @@ func (l *problemList) checkRelays(cluster Cluster, hasOriginProblem bool) {
 				l.addFaults(node.ID, report.Faults)
 			}
 			if report.DeliveryDelaySeconds > maxDeliveryDelay.Seconds() {
-				l.add(KindDeliveryLate, node.ID, "%s writes segments up to %.1f s after their capture", node.ID, report.DeliveryDelaySeconds)
+				l.addSized(report.DeliveryDelaySeconds, KindDeliveryLate,
+					node.ID, "%s writes segments up to %.1f s after their capture", node.ID, report.DeliveryDelaySeconds)
 			}
 			if !hasOriginProblem && report.AckBacklog > maxAckBacklog*max(report.BroadcasterCount, 1) {
-				l.add(KindAcksWaiting, node.ID, "%s has %d segments that are not acknowledged", node.ID, report.AckBacklog)
+				l.addSized(float64(report.AckBacklog), KindAcksWaiting,
+					node.ID, "%s has %d segments that are not acknowledged", node.ID, report.AckBacklog)
 			}
 		}
 	}
 	if cluster.UnheldGroupCount > 0 && !cluster.IsNewTerm {
-		l.add(KindNoHolder, "", "%d of %d stream groups have no live parent relay", cluster.UnheldGroupCount, topology.GroupCount)
+		l.addSized(float64(cluster.UnheldGroupCount), KindNoHolder,
+			"", "%d of %d stream groups have no live parent relay", cluster.UnheldGroupCount, topology.GroupCount)
 	}
 }
 
@@ -229,17 +238,18 @@ func (l *problemList) checkCapacity(status *admin.Status) {
 		viewerCount, broadcasterCount = viewerCount+tier.QueuedViewerCount, broadcasterCount+tier.QueuedBroadcasterCount
 	}
 	if viewerCount > 0 {
-		l.add(KindViewersQueued, "", "Viewers in the queue: about %d", viewerCount)
+		l.addSized(float64(viewerCount), KindViewersQueued, "", "Viewers in the queue: about %d", viewerCount)
 	}
 	if count := max(broadcasterCount, status.QueuedStreamCount); count > 0 {
-		l.add(KindSellersQueued, "", "Broadcasters in the queue: about %d", count)
+		l.addSized(float64(count), KindSellersQueued, "", "Broadcasters in the queue: about %d", count)
 	}
 	if autoscaler := status.Autoscaler; autoscaler != nil {
 		if autoscaler.ProviderError != "" {
 			l.add(KindProviderFailing, "", "The cloud provider fails: %s", autoscaler.ProviderError)
 		}
 		if autoscaler.NeededCount > autoscaler.Quota {
-			l.add(KindQuotaReached, "", "Demand needs %d cloud instances, and directory.cloud.quota is %d", autoscaler.NeededCount, autoscaler.Quota)
+			l.addSized(float64(autoscaler.NeededCount), KindQuotaReached,
+				"", "Demand needs %d cloud instances, and directory.cloud.quota is %d", autoscaler.NeededCount, autoscaler.Quota)
 		}
 	}
 }

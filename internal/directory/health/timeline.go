@@ -13,6 +13,7 @@ type condition struct {
 	problem   admin.Problem
 	startedAt time.Time
 	isListed  bool
+	peakSize  float64 // the highest Problem.Size since it was listed
 	// heldUntil, for a problem that an earlier leader listed, is when this one must have seen it too.
 	heldUntil time.Time
 }
@@ -31,8 +32,8 @@ func (t *Timeline) Resume(incidents []admin.Incident, deadline time.Time) {
 	}
 }
 
-// Changes is the result of Timeline.Update. Started and Ended are relative to the previous call.
-type Changes struct{ Active, Started, Ended []admin.Problem }
+// Changes is the result of Timeline.Update. The last three are relative to the previous call.
+type Changes struct{ Active, Started, Grown, Ended []admin.Problem }
 
 // Update takes the result of ListProblems, and returns as active the problems that have lasted for their hold time,
 // or that block maintenance.
@@ -50,7 +51,10 @@ func (t *Timeline) Update(now time.Time, problems []admin.Problem) (changes Chan
 			changes.Active = append(changes.Active, problem)
 			if !current.isListed {
 				changes.Started, current.isListed = append(changes.Started, problem), true
+			} else if problem.Size > current.peakSize {
+				changes.Grown = append(changes.Grown, problem)
 			}
+			current.peakSize = max(current.peakSize, problem.Size)
 		} else if kind.blocksMaintenance() {
 			changes.Active = append(changes.Active, problem)
 		}

@@ -170,6 +170,7 @@ func (t *Tracker) PlanShows(
 			isWarm:       now >= warmUpDuration,
 			isShardHeard: input.isLive || reports.isShardHeard[replicated.FindStreamShard(name)],
 		}
+		situation.isSlow = t.streams[name].SlowCount > 0
 		situation.show, situation.isOpen = replicated.Shows[name]
 		situation.mayAdopt = stream.Show == 0 || (input.wasOpen || input.earlierShow != 0) && hasOnlyNewGrants(replicated, name)
 		// A hall that returns from a pause still reports the input that it had before.
@@ -230,6 +231,7 @@ type showSituation struct {
 	terminatedEpoch uint32     // by an operator
 	// isWarm: every origin has had time to report to this leader.
 	isOpen, isWarm, isShardHeard, isExpired bool
+	isSlow                                  bool // its gateway receives less than real time
 	// mayAdopt: this directory has had no show of the stream, so one of the previous directory may be missing its end.
 	mayAdopt bool
 }
@@ -269,6 +271,9 @@ func (s showSituation) findEvent() state.Event {
 		return makeEvent(state.EventEnded, state.ReasonPublisher, endedEpoch)
 	case s.isLive && isOtherShowOnAir:
 		return makeEvent(state.EventEnded, state.ReasonPublisher, s.show.Epoch)
+	case s.isLive && s.isSlow && !s.show.IsInterrupted:
+		return makeEvent(state.EventUnhealthy, state.ReasonInputSlow, max(s.epoch, s.show.Epoch))
+	case s.isLive && s.isSlow:
 	case s.isLive && s.show.IsInterrupted && s.epoch > s.show.Epoch:
 		return makeEvent(state.EventRecovered, state.ReasonReconnected, s.epoch)
 	case s.isLive && s.show.IsInterrupted:

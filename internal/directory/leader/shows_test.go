@@ -336,3 +336,18 @@ func TestNewLeaderAwaitsTheStoredEndOfEachHall(t *testing.T) {
 		requireEnd(0, topology.Report{}, leader.StreamEnd{})
 	}
 }
+
+func TestSlowInputIsUnhealthy(t *testing.T) {
+	f := startShow(t)
+	gateway := topology.Node{ID: "c0", Role: topology.RoleRelay, Tier: topology.TierCentral, Address: "host:2", PublicURL: "http://host", EgressRate: 1, IngressRate: 1}
+	f.state.Apply(state.Command{Activate: &state.Activation{Node: gateway, BootID: 1}})
+	for _, speed := range []float32{0.3, 0} {
+		streams := []topology.StreamReport{{Stream: "shop", Ingest: &topology.IngestReport{Epoch: 1, SlowSpeed: speed}}}
+		f.tracker.RecordHeartbeat(f.state.Nodes["c0"], 0, topology.Report{Streams: streams}, true, f.now)
+		f.tracker.Lock.Lock()
+		f.tracker.SumReports()
+		f.tracker.Lock.Unlock()
+		expected := map[bool]string{true: "stream.unhealthy input_slow", false: "stream.recovered resumed"}[speed > 0]
+		f.expectEvents(time.Minute, expected+" show=1 epoch=1")
+	}
+}

@@ -77,6 +77,7 @@ func (t *Tracker) sumNextStream(change *reportChange) {
 	total.ParentRate += added.ParentRate - removed.ParentRate
 	total.OriginCount += added.OriginCount - removed.OriginCount
 	total.InterruptedCount += added.InterruptedCount - removed.InterruptedCount
+	total.SlowCount += added.SlowCount - removed.SlowCount
 	total.QueuedCount += added.QueuedCount - removed.QueuedCount
 	if added.epoch != 0 && added.epoch >= total.epoch {
 		total.epoch, total.Bitrates, total.totalBitrate = added.epoch, added.Bitrates, added.totalBitrate
@@ -95,6 +96,8 @@ func convertReport(report *topology.StreamReport, isOrigin bool) StreamTotal {
 		share.ViewerCount, share.ParentRate = report.Viewers, int64(report.ParentRate)
 		if report.Ingest != nil && report.Ingest.QueueReason != "" {
 			share.QueuedCount = 1
+		} else if report.Ingest != nil && report.Ingest.SlowSpeed > 0 {
+			share.SlowCount = 1
 		}
 	} else if report.Epoch != 0 {
 		share.OriginCount, share.epoch, share.Bitrates = 1, report.Epoch, report.Bitrates

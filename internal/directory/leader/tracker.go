@@ -85,6 +85,8 @@ type StreamTotal struct {
 	OriginCount, InterruptedCount int
 	// QueuedCount is the number of gateways at which its broadcaster waits for admission.
 	QueuedCount int
+	// SlowCount is the number of gateways at which its input falls behind real time.
+	SlowCount int
 	// Bitrates are those of the highest epoch that an origin has reported.
 	Bitrates topology.BitrateRange
 

@@ -26,6 +26,8 @@ type Heartbeat struct {
 	NodeID string `json:"node"`
 	// BootID is a random number that identifies the process.
 	BootID uint64 `json:"boot"`
+	// AnswerGap is the time between the latest two answers to the process, or 0 before those.
+	AnswerGap time.Duration `json:"answer_gap,omitempty"`
 	// Activate is set until the process is activated. Its Incarnation is the last HeartbeatReply.Incarnation, or 0.
 	Activate *topology.Node `json:"activate,omitempty"`
 	// Trust, beside Activate, has the withdrawals that the node knows, for a restored directory.

@@ -23,6 +23,7 @@ const (
 const (
 	ReasonOpened             = "opened"              // EventStarted
 	ReasonInputLost          = "input_lost"          // EventUnhealthy
+	ReasonInputSlow          = "input_slow"          // EventUnhealthy
 	ReasonOriginsUnreachable = "origins_unreachable" // EventUnhealthy
 	ReasonResumed            = "resumed"             // EventRecovered, in the same epoch
 	ReasonReconnected        = "reconnected"         // EventRecovered, in a later epoch

@@ -88,7 +88,7 @@ func TestRefusedEventHoldsUpNoOther(t *testing.T) {
 
 func TestReceiverThatRefusesEverythingForAWhileLosesNothing(t *testing.T) {
 	for refusalCount := range 60 {
-		accepted := runSender(t, listQueue{count: 30, interval: time.Second / 10}, time.Hour, func(_ []int, _ int, response *http.Response) {
+		accepted := runSender(t, listQueue{count: 30, interval: time.Second / 10}, 2*time.Minute, func(_ []int, _ int, response *http.Response) {
 			if refusalCount--; refusalCount >= 0 {
 				response.StatusCode = http.StatusNotFound
 			}

@@ -147,3 +147,10 @@ func (c *Controller) GetParentFullness() (isFull, isExhausted bool) {
 // LargeSubscriptionShare of the link is the rate from which a few subscriptions that are admitted together could
 // overbook it.
 const LargeSubscriptionShare = 0.05
+
+// GetEncoderStreams returns ledger.Ledger.GetEncoderStreams.
+func (c *Controller) GetEncoderStreams() map[string]bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.ledger.GetEncoderStreams()
+}

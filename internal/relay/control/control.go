@@ -161,9 +161,13 @@ func (c *Core) GetReport(now time.Time, includeStreams bool) topology.Report {
 		for stream := range parentRates {
 			viewerCounts[stream] += 0
 		}
+		hasEncoder := c.Admission.GetEncoderStreams()
+		for stream := range hasEncoder {
+			viewerCounts[stream] += 0
+		}
 		for _, stream := range slices.Sorted(maps.Keys(viewerCounts)) {
 			report.Streams = append(report.Streams, topology.StreamReport{
-				Stream: stream, Viewers: viewerCounts[stream], ParentRate: parentRates[stream],
+				Stream: stream, Viewers: viewerCounts[stream], ParentRate: parentRates[stream], HasEncoder: hasEncoder[stream],
 			})
 		}
 	}

@@ -270,6 +270,17 @@ func (l *Ledger) GetEncoderRate(streamName string) float64 {
 	return 0
 }
 
+// GetEncoderStreams returns the set of streams that have an entry of KindEncoder.
+func (l *Ledger) GetEncoderStreams() map[string]bool {
+	streams := map[string]bool{}
+	for name, owner := range l.streams {
+		if len(owner.encoders) > 0 {
+			streams[name] = true
+		}
+	}
+	return streams
+}
+
 // CountEncoders returns the number of entries of KindEncoder for streamName.
 func (l *Ledger) CountEncoders(streamName string) int {
 	if owner := l.streams[streamName]; owner != nil {

@@ -156,6 +156,9 @@ func PrintStream(output io.Writer, stream StreamDetail) {
 		if ingest.SilenceSeconds > 0 {
 			summary.addRow("No input for", formatSeconds(ingest.SilenceSeconds))
 		}
+		if ingest.SlowSpeed > 0 {
+			summary.addRow("Too slow", fmt.Sprintf("the input arrives at %.2f times real time", ingest.SlowSpeed))
+		}
 		summary.addRow("Bitrate", formatSI(float64(ingest.Bitrate), "bit/s"))
 		if ingest.FrameRate > 0 {
 			summary.addRow("Frame rate", fmt.Sprintf("%.1f/s", ingest.FrameRate))

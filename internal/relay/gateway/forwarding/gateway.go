@@ -80,6 +80,7 @@ type Gateway struct {
 	directoryFailedAt atomic.Pointer[time.Time]
 	originQueue       queueEstimate
 	waiting           waitingStreams
+	takeovers         takeoverLog
 	recentEnds        recentEndLog
 	reportedEpochs    atomic.Pointer[map[string]uint32] // listCueEpochs of the latest AddIngests
 	input             inputState

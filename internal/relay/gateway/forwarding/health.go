@@ -22,6 +22,9 @@ const (
 	meterWindow = 4 * time.Second
 	// stallMargin is how long the next chunk may be overdue before the input counts as stalled.
 	stallMargin = 1500 * time.Millisecond
+	// An input is slow while its media time has advanced by less than slowSpeed of real time in two windows of
+	// meterWindow in a row. One such window is a stall, or the wait for a long picture.
+	slowSpeed = 0.8
 
 	maxWaitingStreams = 2048
 	// waitingMargin, after its retry hint, is how long a refused broadcaster counts as waiting.
@@ -41,6 +44,11 @@ type inputMeter struct {
 	// isStandby: the connection holds a prepared ladder, which has no input until the change, or is a backfill.
 	isStandby bool
 
+	// speeds are media time over real time in the latest two windows. The open one has speedDuration since speedSince.
+	speeds        [2]float64
+	speedSince    time.Time
+	speedDuration time.Duration
+
 	chunkAt       time.Time
 	chunkDuration time.Duration
 	// stalledSince is chunkAt as of the start of a stall that has been logged, or zero.
@@ -49,6 +57,7 @@ type inputMeter struct {
 
 func (m *inputMeter) addChunk(chunk *segment.Chunk, format string, now time.Time) {
 	m.chunkAt, m.chunkDuration, m.isStandby = now, chunk.Duration, false
+	m.measureSpeed(chunk.Duration, now)
 	if chunk.Keyframe {
 		if m.hasKeyframe {
 			m.keyframeInterval = m.sinceKeyframe
@@ -65,6 +74,16 @@ func (m *inputMeter) addChunk(chunk *segment.Chunk, format string, now time.Time
 	}
 	if m.open.duration >= meterWindow {
 		m.open, m.complete = mediaTotals{}, m.open
+	}
+}
+
+func (m *inputMeter) measureSpeed(chunkDuration time.Duration, now time.Time) {
+	m.speedDuration += chunkDuration
+	if elapsed := now.Sub(m.speedSince); m.speedSince.IsZero() {
+		m.speeds, m.speedSince, m.speedDuration = [2]float64{1, 1}, now, 0
+	} else if elapsed >= meterWindow {
+		m.speeds = [2]float64{m.speeds[1], m.speedDuration.Seconds() / elapsed.Seconds()}
+		m.speedSince, m.speedDuration = now, 0
 	}
 }
 
@@ -92,9 +111,13 @@ func (m *inputMeter) getReport(now time.Time) *topology.IngestReport {
 	report := &topology.IngestReport{
 		KeyframeIntervalMillis: uint32(max(m.keyframeInterval, m.sinceKeyframe).Milliseconds()), SilenceMillis: uint32(m.getSilence(now).Milliseconds()),
 	}
+	if !m.speedSince.IsZero() && max(m.speeds[0], m.speeds[1]) < slowSpeed {
+		report.SlowSpeed = float32(max(math.Round(100*m.speeds[1]), 1) / 100)
+	}
 	if totals := cmp.Or(m.complete, m.open); totals.duration > 0 && report.SilenceMillis == 0 {
-		report.Kbps = uint32(math.Round(float64(totals.byteCount) * 8 / 1000 / totals.duration.Seconds()))
-		report.FrameRate = float32(math.Round(10*float64(totals.frameCount)/totals.duration.Seconds()) / 10)
+		seconds := totals.duration.Seconds() / float64(cmp.Or(report.SlowSpeed, 1))
+		report.Kbps = uint32(math.Round(float64(totals.byteCount) * 8 / 1000 / seconds))
+		report.FrameRate = float32(math.Round(10*float64(totals.frameCount)/seconds) / 10)
 	}
 	return report
 }
@@ -205,6 +228,10 @@ func (s *Session) logStall(silence, duration time.Duration) {
 func (s *Session) recordClosing(reason CloseReason) {
 	s.mutex.Lock()
 	options, unackedCount, handoff := &s.shard.gateway.options, len(s.tracker.segments), string(s.handoffReason)
+	meter := &s.receiver.meter
+	if reason == CloseReason(wire.CodeSuperseded) && !meter.chunkAt.IsZero() && meter.getSilence(s.polledAt) == 0 {
+		s.shard.gateway.takeovers.add(s.stream, meter.chunkAt)
+	}
 	s.mutex.Unlock()
 	closing := diagnosis.Closing{
 		Kind: diagnosis.KindBroadcaster, Stream: s.stream, ID: diagnosis.SessionID(s.broadcast.Epoch), StartedAt: s.receiver.startedAt,

@@ -57,3 +57,43 @@ func TestGatewayThatWasPausedDoesNotBlameItsBroadcaster(t *testing.T) {
 		t.Errorf("the broadcaster's own silence is reported as %v, expected 1.75 s", silence)
 	}
 }
+
+func TestInputMeterReportsASlowInputAtItsRealRate(t *testing.T) {
+	const chunkDuration = 300 * time.Millisecond
+	var meter inputMeter
+	now := time.Unix(1000, 0)
+	for _, test := range []struct {
+		chunkCount int
+		interval   time.Duration
+		speed      float32
+		kbps       uint32
+	}{
+		{20, chunkDuration, 0, 800},
+		{1, 6 * time.Second, 0, 800}, // a stall
+		{40, chunkDuration, 0, 800},
+		{13, time.Second, 0.3, 240},
+		{30, chunkDuration, 0, 800},
+	} {
+		for range test.chunkCount {
+			now = now.Add(test.interval)
+			meter.addChunk(&segment.Chunk{Duration: chunkDuration, Parts: [][]byte{make([]byte, 30_000)}}, segment.FormatSynthetic, now)
+		}
+		if report := meter.getReport(now); report.SlowSpeed != test.speed || report.Kbps != test.kbps {
+			t.Errorf("after %+v, the report is %+v", test, report)
+		}
+	}
+}
+
+func TestRepeatedTakeoversAreAFault(t *testing.T) {
+	var g Gateway
+	now := time.Unix(1000, 0)
+	for _, stream := range []string{"shop", "other", "shop", "other", "shop"} {
+		g.takeovers.add(stream, now)
+	}
+	if faults := g.ListFaults(now); len(faults) != 1 || faults[0].Detail != "has encoders that keep replacing each other on shop" {
+		t.Errorf("the faults are %+v, expected one that names only shop", faults)
+	}
+	if faults := g.ListFaults(now.Add(takeoverWindow + time.Second)); faults != nil {
+		t.Errorf("the faults are still %+v", faults)
+	}
+}
