@@ -188,7 +188,7 @@ func (w *Window) start(now time.Duration, isFinal bool) {
 		return
 	}
 	first := len(w.pending) - 1
-	for first > 0 && w.pending[first-1].isFollowedBy(w.pending[first]) {
+	for first > 0 && w.pending[first-1].extendsRun(w.pending[first], now) {
 		first--
 	}
 	run := w.pending[first:]
@@ -205,6 +205,13 @@ func (w *Window) start(now time.Duration, isFinal bool) {
 	w.pending = run[1:]
 	last := w.getLast()
 	w.appendSegment(run[0], last != nil && last.Listed.Discontinuity != run[0].Source.Discontinuity)
+}
+
+// extendsRun reports whether a first playlist with next lists i too. The pause at a takeover is no hole: a player that
+// fails over just then is still owed the earlier epoch's last segments.
+func (i *Item) extendsRun(next *Item, now time.Duration) bool {
+	startsEpoch := next.Name.Sequence.Index() == 0 && next.Source.Media > i.Source.Media
+	return i.isFollowedBy(next) || startsEpoch && now-i.EndedAt < timing.Retention
 }
 
 // newLeadingGap returns the item whose number is distance below that of first. Its initialization segment is that of
