@@ -16,6 +16,9 @@ const (
 	clockDriftLimit = 0.001
 )
 
+// Version is that of the frames that this build understands. A heartbeat of version 2 does not state it.
+const Version = 3
+
 // Conditions is a set of flags in which a relay tells its peers of faults that it may share with them.
 type Conditions uint64
 
@@ -27,12 +30,9 @@ const (
 	ConditionShortage
 	// ConditionIngestLate: most of its broadcasters' chunks arrive late.
 	ConditionIngestLate
-	// ConditionFull: further subscriptions or renditions would take its reserve for a failed parent's subscribers.
-	ConditionFull
+	_ // set by the previous release
 	// ConditionPaced: since the previous heartbeat, this link has mostly waited for the sender's own rate limit.
 	ConditionPaced
-	// ConditionExhausted: it has ConditionFull, and its subscriptions have taken that reserve too.
-	ConditionExhausted
 )
 
 // Heartbeat is what one end of a link reports about itself.
@@ -49,6 +49,8 @@ type PeerState struct {
 	Heartbeat
 	// HasHeartbeat is false until the first one arrives.
 	HasHeartbeat bool
+	// Version is the peer's, or 0 if it states none.
+	Version uint64
 	// Silence is the time since its arrival, and Staleness is as for Health.GetStaleness.
 	Silence, Staleness time.Duration
 	// QueueShare is the share of this end's latest heartbeats that have met a queue on their way. It is valid only with
@@ -77,6 +79,7 @@ type Health struct {
 	peerStaleness atomic.Int64
 
 	hasHeartbeat     atomic.Bool
+	peerVersion      atomic.Uint64
 	peerConditions   atomic.Uint64
 	peerBacklogDelay atomic.Int64
 
@@ -108,6 +111,7 @@ func (h *Health) AppendHeartbeat(buffer []byte, now time.Duration, heartbeat Hea
 	e.PutDuration(heartbeat.BacklogDelay)
 	e.PutString(heartbeat.SignedTrust)
 	e.PutUint(h.queue.getCode())
+	e.PutUint(Version)
 	return e.EndFrame()
 }
 
@@ -115,7 +119,7 @@ func (h *Health) AppendHeartbeat(buffer []byte, now time.Duration, heartbeat Hea
 func (h *Health) HandleHeartbeat(now time.Duration, frame wire.Frame) error {
 	d := wire.NewDecoder(frame)
 	peerClock, peerStaleness, peerStatus := d.GetDuration(), d.GetDuration(), d.GetUint()
-	var conditions, queueCode uint64
+	var conditions, queueCode, version uint64
 	var backlogDelay time.Duration
 	if len(d.GetRest()) > 0 {
 		conditions, backlogDelay = d.GetUint(), d.GetDuration()
@@ -124,7 +128,7 @@ func (h *Health) HandleHeartbeat(now time.Duration, frame wire.Frame) error {
 		h.peerSignedTrust = d.GetString()
 	}
 	if len(d.GetRest()) > 0 {
-		queueCode = d.GetUint()
+		queueCode, version = d.GetUint(), d.GetUint()
 	}
 	if err := d.Err(); err != nil {
 		return err
@@ -137,6 +141,7 @@ func (h *Health) HandleHeartbeat(now time.Duration, frame wire.Frame) error {
 	h.peerStatus.Store(peerStatus)
 	h.peerConditions.Store(conditions)
 	h.peerBacklogDelay.Store(int64(backlogDelay))
+	h.peerVersion.Store(version)
 	h.hasHeartbeat.Store(true)
 	h.queue.peerCode.Store(queueCode)
 	h.queue.recordSample(h.hasMetQueue(now - peerClock - h.clockOffset))
@@ -177,7 +182,7 @@ func (h *Health) GetPeerState(now time.Duration) PeerState {
 	queueShare, hasQueueShare := h.queue.getPeerShare()
 	return PeerState{
 		QueueShare: queueShare, HasQueueShare: hasQueueShare,
-		HasHeartbeat: h.hasHeartbeat.Load(),
+		HasHeartbeat: h.hasHeartbeat.Load(), Version: h.peerVersion.Load(),
 		Heartbeat: Heartbeat{
 			Status:       h.peerStatus.Load(),
 			Conditions:   Conditions(h.peerConditions.Load()),

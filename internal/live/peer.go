@@ -119,6 +119,12 @@ func (p *Peer) HandleFrame(frame wire.Frame) error {
 			remote.handleRequestLocked(request)
 		}
 		return err
+	case wire.TypeReserve:
+		request, err := wire.ParseReserve(frame)
+		if remote := p.subscribers[request.ID]; err == nil && remote != nil {
+			remote.handleReserveLocked(request)
+		}
+		return err
 	case wire.TypeAudience:
 		audience, err := wire.ParseAudience(frame)
 		if remote := p.subscribers[audience.ID]; err == nil && remote != nil {

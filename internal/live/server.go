@@ -31,6 +31,8 @@ type ServerOptions struct {
 	NodeID string
 	// Admit decides whether there is capacity for a subscription that passed the fence.
 	Admit func(request wire.Subscribe, load Load) bool
+	// AdmitClaim, if set, decides whether there is capacity for a reservation.
+	AdmitClaim func(Claim, Load) wire.ReservationAnswer
 	// LargeRate, unless 0, is the growth of one subscription, in bytes per second, above which ShedIncreases may end it.
 	LargeRate float64
 	// GetIncreaseExcess, if set, is as for ShedIncreases. A request that adds over LargeRate is refused while it is positive.
@@ -44,6 +46,7 @@ type Load struct {
 	Subscriptions int
 	LeasedRate    float64
 	DirectRate    float64 // of pulls that name no slot
+	OutsideRate   float64 // the part of both that goes to relays outside the site
 	// StreamRate is set only for ServerOptions.Admit: the most that the subscription can add, or 0 if that is not known yet.
 	StreamRate float64
 }
@@ -55,6 +58,8 @@ type Server struct {
 	options ServerOptions
 
 	leasedRate, directRate atomic.Int64
+	outsideRate            atomic.Int64
+	holds                  holdTable
 	maxSendCount           atomic.Int64
 	hasIncreases           atomic.Bool
 
@@ -111,7 +116,7 @@ func (s *Server) subscribeLocked(peer *Peer, request wire.Subscribe) {
 	}
 	s.lastSerial++
 	added := &subscriber{server: s, peer: peer, flow: flow{id: request.ID}, serial: s.lastSerial, slot: slot,
-		token: request.Token, stream: s.table.Acquire(request.Stream)}
+		token: request.Token, mayUseReserve: request.MayUseReserve, stream: s.table.Acquire(request.Stream)}
 	defer added.stream.Release() // the subscription keeps it
 	added.subscription = s.table.Subscribe(request.Stream,
 		Lease{Slot: request.Slot, Token: slot.Token, MayUseReserve: request.MayUseReserve, AcceptsExpired: true, isDirect: isDirect}, added)
@@ -166,6 +171,7 @@ func (s *Server) isLargeIncrease(rate int64) bool {
 func (s *Server) removeLocked(removed *subscriber) {
 	removed.subscription.Close()
 	removed.setRate(0)
+	removed.releaseHolds(^segment.RenditionSet(0), s.table.Now())
 	removed.peer.backlog.closeFlow(&removed.flow)
 	delete(removed.peer.subscribers, removed.id)
 	delete(removed.slot.subscribers, removed)
@@ -248,7 +254,10 @@ func (s *Server) GetLoad() Load {
 }
 
 func (s *Server) getLoadLocked() Load {
-	return Load{Subscriptions: s.subscriptionCount, LeasedRate: float64(s.leasedRate.Load()), DirectRate: float64(s.directRate.Load())}
+	return Load{
+		Subscriptions: s.subscriptionCount, LeasedRate: float64(s.leasedRate.Load()),
+		DirectRate: float64(s.directRate.Load()), OutsideRate: float64(s.outsideRate.Load()),
+	}
 }
 
 // IsLateAtMostPeers reports whether most subscribing nodes get this one's frames late, which points to its

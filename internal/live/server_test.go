@@ -103,7 +103,7 @@ func TestHigherBitratesNeverOverbookAParent(t *testing.T) {
 	server, stream, dial := startServer(t, ServerOptions{Admit: func(_ wire.Subscribe, load Load) bool { return load.LeasedRate+load.StreamRate < limit }})
 	conn := dial("edge")
 	for id := range uint64(subscriberCount) {
-		conn.Send(wire.Subscribe{ID: id + 1, Stream: "star", Slot: "7.0", Token: 1})
+		conn.Send(wire.Subscribe{ID: id + 1, Stream: "star", Slot: "7.0", Token: 1, MayUseReserve: true})
 		expectFrame(t, conn, wire.TypeStreamStatus)
 	}
 	server.ShedIncreases(func(Load) float64 { return 1 })

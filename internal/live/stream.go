@@ -34,6 +34,7 @@ type Stream struct {
 	renditions    [segment.MaxRenditions]renditionState
 	idleSince     time.Time // when the last subscription closed
 	progress      Progress
+	reservations  reservations
 }
 
 type renditionState struct {
@@ -212,6 +213,9 @@ type Demand struct {
 	Lease         Lease // of the most recent subscriber that is another relay
 	MayUseReserve bool  // admitted viewers depend on the stream
 	Renditions    [segment.MaxRenditions]RenditionDemand
+	// Reservation has been waiting for an answer since AskedAt, if it has Renditions.
+	Reservation Reservation
+	AskedAt     time.Time
 }
 
 // RenditionDemand is one rendition's share of a Demand.
@@ -248,6 +252,8 @@ func (s *Stream) TakeDemand(now time.Time, linger Linger) (demand Demand) {
 		demand.MayUseReserve = demand.MayUseReserve || subscription.lease.MayUseReserve
 	}
 	demand.Lingering = len(s.subscriptions) == 0 && now.Sub(s.idleSince) < linger.Status
+	demand.Reservation, demand.AskedAt = s.reservations.pending, s.reservations.askedAt
+	demand.Lingering = demand.Lingering || demand.Reservation.Renditions != 0
 	demand.Active = len(s.subscriptions) > 0 || demand.Lingering
 	for index := range s.renditions {
 		r := &s.renditions[index]

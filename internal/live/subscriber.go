@@ -11,17 +11,20 @@ type subscriber struct {
 	server *Server
 	peer   *Peer
 	flow
-	serial       uint64 // order of creation on this server
-	slot         *slotState
-	token        uint64 // as the subscriber has named it
-	stream       *Stream
-	subscription *Subscription
+	serial        uint64 // order of creation on this server
+	slot          *slotState
+	token         uint64 // as the subscriber has named it
+	mayUseReserve bool   // see wire.Subscribe
+	stream        *Stream
+	subscription  *Subscription
 
 	// Guarded by the stream's mutex.
 	renditions  []segment.Rendition
 	requests    [segment.MaxRenditions]struct{ isActive, hasParts bool }
 	rate        int64
 	hasIncrease bool // see Server.ShedIncreases
+	holds       [segment.MaxRenditions]hold
+	awaited     segment.RenditionSet // whose reservation the stream's sources have yet to answer
 }
 
 // handleRequestLocked reserves before it sends: the cached segments that a request gets at once would delay every other
@@ -47,11 +50,12 @@ func (p *subscriber) reserveRequest(request wire.Request) (isLarge bool) {
 	p.requests[request.Rendition].isActive, p.requests[request.Rendition].hasParts = !request.Cancel, request.Parts
 	previous := p.rate
 	p.updateRate()
+	p.redeemHold(request.Rendition)
 	return p.server.isLargeIncrease(p.rate - previous)
 }
 
-// updateRate reserves the requested renditions. Before the first request it
-// reserves the lowest, so that simultaneous subscriptions cannot all look free.
+// updateRate reserves the requested renditions. Admitted viewers wait for no reservation, so before their
+// first request it reserves the lowest, or simultaneous subscriptions would all look free.
 func (p *subscriber) updateRate() {
 	rate := 0.0
 	for index, rendition := range p.renditions {
@@ -59,7 +63,7 @@ func (p *subscriber) updateRate() {
 			rate += budget.ComputeSubscriptionCost(rendition.Bitrate, request.hasParts)
 		}
 	}
-	if rate == 0 && len(p.renditions) > 0 {
+	if rate == 0 && p.mayUseReserve && len(p.renditions) > 0 {
 		rate = budget.ComputeSubscriptionCost(p.renditions[0].Bitrate, false)
 	}
 	p.setRate(int64(rate))
@@ -76,6 +80,7 @@ func (p *subscriber) setRate(rate int64) {
 	total.Add(rate - p.rate)
 	if p.peer.isOutsideSite() {
 		p.stream.outsideRate.Add(rate - p.rate)
+		p.server.outsideRate.Add(rate - p.rate)
 	}
 	p.peer.backlog.rate.Add(rate - p.rate)
 	p.rate = rate

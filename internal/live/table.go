@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -84,20 +83,6 @@ func (t *Table) PeekStatus(name string) wire.Status {
 		return stream.GetStatus()
 	}
 	return wire.Status{}
-}
-
-// PeekRenditions returns the renditions of a stream that are requested or lingering, without creating it.
-func (t *Table) PeekRenditions(name string) (active segment.RenditionSet) {
-	if stream := t.findStream(name); stream != nil {
-		stream.mutex.Lock()
-		defer stream.mutex.Unlock()
-		for index := range stream.renditions {
-			if !stream.renditions[index].activeSince.IsZero() {
-				active |= 1 << index
-			}
-		}
-	}
-	return active
 }
 
 // PeekProgress returns the progress of a stream without creating it.

@@ -34,6 +34,8 @@ import (
 const (
 	// EgressShare is the rate at which writes are paced and up to which subscriptions are admitted.
 	EgressShare = 0.96
+	// claimShare of the egress is open to renditions that newcomers add. The rest lets a parent catch up.
+	claimShare = 0.9
 	// directShare of the egress is open to edges that pull without a parent, while the egress is
 	// below directCutoffShare.
 	directShare       = 0.25
@@ -133,11 +135,26 @@ func Open(options Options) (*Origin, error) {
 		Store: opened, Budget: o.budget, Pacer: o.pacer, Damage: damage, OnRepaired: o.hall.ApplyRepairedRecord,
 		OnFences: o.hall.ApplyFences, Checkpoints: o.checkpoints.Keeper, Logger: o.logger,
 	})
-	o.liveServer = live.NewServer(liveTable, live.ServerOptions{Admit: func(request wire.Subscribe, load live.Load) bool {
-		return AdmitSubscription(request, load, o.node.EgressRate)
-	}, HandleUnknown: o.hall.LookUpEnd})
+	o.liveServer = live.NewServer(liveTable, GetServerOptions(o.node.EgressRate, o.hall.LookUpEnd))
 	registerMetrics(o, options.Registerer)
 	return o, nil
+}
+
+// GetServerOptions returns the options of the server at which relays subscribe to an origin with egressRate.
+func GetServerOptions(egressRate float64, handleUnknown func(stream string)) live.ServerOptions {
+	return live.ServerOptions{
+		Admit: func(request wire.Subscribe, load live.Load) bool {
+			return AdmitSubscription(request, load, egressRate)
+		},
+		AdmitClaim: func(claim live.Claim, load live.Load) wire.ReservationAnswer {
+			promisedRate := load.LeasedRate + load.DirectRate + claim.HeldRate
+			if promisedRate+claim.Rate > claimShare*egressRate || promisedRate+claim.BurstRate > egressRate {
+				return wire.AnswerUpstreamFull
+			}
+			return wire.AnswerGranted
+		},
+		HandleUnknown: handleUnknown,
+	}
 }
 
 // AdmitSubscription ranks lease holders above direct pulls, so that the fallback cannot crowd them out.

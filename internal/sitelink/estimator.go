@@ -43,6 +43,9 @@ const (
 	smoothLoadShare = 1.0 / 40
 	minBurstShare   = 1.0 / 25
 
+	// maxCopyShare of a known rate is open to the copies of the long tail.
+	maxCopyShare = 0.93
+
 	// A QueueShare below quietQueueShare shows spare capacity.
 	quietQueueShare = 0.35
 	// The link is saturated once its QueueShare has been saturatedQueueShare for saturationTime.
@@ -72,6 +75,8 @@ type Budget struct {
 	Estimate float64
 	// ViewerLimits are what the copies leave to the central relays' viewers, by Purpose.
 	ViewerLimits [purposeCount]float64
+	// CopyLimit bounds the copies of the long tail. It is +Inf unless the link is declared or has been saturated.
+	CopyLimit float64
 	// IsKnown is false while Estimate is only as high as the present load proves, and would rise with the load.
 	IsKnown bool
 	// IsSaturated says that the link queues all the time.
@@ -80,7 +85,7 @@ type Budget struct {
 
 // NewUnlimitedBudget returns the budget of a relay whose viewers do not cross the link.
 func NewUnlimitedBudget() Budget {
-	unlimited := Budget{Estimate: math.Inf(1)}
+	unlimited := Budget{Estimate: math.Inf(1), CopyLimit: math.Inf(1)}
 	for purpose := range unlimited.ViewerLimits {
 		unlimited.ViewerLimits[purpose] = math.Inf(1)
 	}
@@ -225,6 +230,7 @@ func (e *Estimator) limitByQueueShare(budget *Budget, past pastUse, queueShare f
 }
 
 func (b *Budget) limitByRate(rate float64) {
+	b.CopyLimit = min(b.CopyLimit, maxCopyShare*rate)
 	if rate < b.Estimate {
 		b.Estimate, b.IsKnown = rate, true
 	}

@@ -120,6 +120,13 @@ func (s *Share) GetViewerLimit(purpose Purpose) float64 {
 	return s.Weight * s.budget.ViewerLimits[purpose]
 }
 
+// HasCapacityForCopy reports whether this relay, whose copies take copyRate, may add one for the long tail. Copies are
+// uneven, so the relays share what is free, and not the limit.
+func (s *Share) HasCapacityForCopy(copyRate float64) bool {
+	addedRate := copyRate - float64(s.ownAtHint.CopyRate)
+	return addedRate < s.Weight*(s.budget.CopyLimit-float64(s.hint.CopyRate))
+}
+
 // GetPacingRate returns the rate at which this relay may write to its viewers. It is +Inf unless the link's rate is
 // declared: the estimate depends on their bursts.
 func (s *Share) GetPacingRate() float64 {

@@ -46,6 +46,11 @@ const (
 	SubscribeTimeout = 600 * time.Millisecond
 	// StatusTimeout is how long a join waits for the status of a stream that the relay does not carry yet.
 	StatusTimeout = 900 * time.Millisecond
+	// A relay counts on its source's reservation for ReservationGrantTime, and the source keeps it for
+	// ReservationHoldTime. After a refusal the relay asks again in ReservationRetryInterval.
+	ReservationGrantTime     = 1500 * time.Millisecond
+	ReservationHoldTime      = 2500 * time.Millisecond
+	ReservationRetryInterval = time.Second
 	// SegmentStallMargin is how far a segment may be overdue before its route is behind.
 	SegmentStallMargin = 500 * time.Millisecond
 	// PartStallMargin replaces LinkStalenessLimit for a route whose next part is that much overdue.

@@ -30,6 +30,8 @@ func TestInequalities(t *testing.T) {
 		{"a subscription survives a cut of 1 s and a further loss", LeaseRenewalInterval + fourthRetransmission, SubscriberTimeout},
 		{"one retransmission does not time out a subscription", RetransmissionDelay + treeDelay, SubscribeTimeout},
 		{"a join outlasts an unanswered subscription", SubscribeTimeout + RouteTickInterval + treeDelay, StatusTimeout},
+		{"a request finds its reservation", ReservationGrantTime + 2*treeDelay + RetransmissionDelay, ReservationHoldTime},
+		{"a viewer outwaits a status and a reservation", 2*StatusTimeout + 2*connectDelay, AttemptTimeout},
 		{"a join outlasts a parent's failover", parentFailover + treeDelay, StatusTimeout},
 		{"a relay can connect to an origin before it hands viewers off", connectDelay + RouteTickInterval, UpstreamLostTimeout},
 		{"links that are cut together return within SteadyTime", LinkTimeout - 7*200*time.Millisecond + connectDelay + treeDelay, SteadyTime},

@@ -40,6 +40,8 @@ func FuzzNodeMessages(f *testing.F) {
 		checkStable(t, body, ParseTimelineUpdate, TimelineUpdate.AppendFrame)
 		checkStable(t, body, ParseSubscribe, Subscribe.AppendFrame)
 		checkStable(t, body, ParseRequest, Request.AppendFrame)
+		checkStable(t, body, ParseReserve, Reserve.AppendFrame)
+		checkStable(t, body, ParseReservation, Reservation.AppendFrame)
 		checkStable(t, body, ParseUnsubscribe, Unsubscribe.AppendFrame)
 		checkStable(t, body, ParseAudience, Audience.AppendFrame)
 		checkStable(t, body, ParseStreamStatus, StreamStatus.AppendFrame)

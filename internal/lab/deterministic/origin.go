@@ -56,9 +56,7 @@ func startOrigin(n *node) *originProcess {
 		OnRepaired: o.hall.ApplyRepairedRecord, OnFences: o.hall.ApplyFences, Checkpoints: o.checkpoints, Logger: n.logger,
 	})
 	startRepairClient(o)
-	o.server = live.NewServer(table, live.ServerOptions{Admit: func(request wire.Subscribe, load live.Load) bool {
-		return origin.AdmitSubscription(request, load, self.EgressRate)
-	}, HandleUnknown: o.hall.LookUpEnd})
+	o.server = live.NewServer(table, origin.GetServerOptions(self.EgressRate, o.hall.LookUpEnd))
 	o.process.Accept, o.process.AfterEvent = o.accept, o.writeLinks
 	o.process.Every(ingest.TickInterval, func() {
 		o.budget.GetSpareRate(now())

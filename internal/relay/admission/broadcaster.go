@@ -133,17 +133,6 @@ func (c *Controller) AdmitSubscription(streamRate float64, isResume bool) bool {
 	return c.ledger.Fits(ledger.PriorityResume, ledger.Cost{Kind: ledger.KindSubscriptions, Rate: max(2*streamRate, 1)})
 }
 
-// GetParentFullness reports whether subscriptions take ledger.GetParentShare of the link, or would before the subscribers
-// have heard of that. isExhausted says the same of the share of a parent that keeps no reserve for the others.
-func (c *Controller) GetParentFullness() (isFull, isExhausted bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	rate := c.ledger.GetTotal(ledger.KindSubscriptions).Rate
-	expectedRate, linkRate := rate+c.forecast.getParentGrowth(), c.ledger.GetLinkRate()
-	isFull = !isAdmissionDisabled && rate > 0 && expectedRate >= c.cluster.parentShare*linkRate
-	return isFull, isFull && expectedRate >= ledger.GetParentShare(topology.TierEdge, ledger.Fleet{})*linkRate
-}
-
 // LargeSubscriptionShare of the link is the rate from which a few subscriptions that are admitted together could
 // overbook it.
 const LargeSubscriptionShare = 0.05

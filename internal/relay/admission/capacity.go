@@ -16,9 +16,6 @@ const (
 	maxSmallStreamLoadShare = 0.1
 	// Subscriptions that end are expected back for parentHoldTicks: what a failure frees is not free.
 	parentHoldTicks = int(demandHorizon / TickInterval)
-	// Subscribers act on a parent's condition within parentLeadTicks. parentGrowthTicks outlast their queues' first retries.
-	parentLeadTicks   = 2
-	parentGrowthTicks = 12
 )
 
 // addedViewerLoad is the priorities at which viewers add to a relay's load although they could wait.
@@ -54,15 +51,6 @@ func (c *Controller) advanceForecast(elapsed time.Duration) {
 	for _, rate := range f.parentRates {
 		f.maxParentRate = max(f.maxParentRate, rate)
 	}
-}
-
-// getParentGrowth returns the largest rise of the subscriptions' rate within parentLeadTicks, of the latest parentGrowthTicks.
-func (f *forecast) getParentGrowth() (growth float64) {
-	getRate := func(age int) float64 { return f.parentRates[(f.position+parentHoldTicks-age)%parentHoldTicks] }
-	for age := range parentGrowthTicks {
-		growth = max(growth, getRate(age)-getRate(age+parentLeadTicks))
-	}
-	return growth
 }
 
 // GetFree returns the rate that requests of priority may take now. It is negative above that priority's limit.

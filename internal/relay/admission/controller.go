@@ -38,14 +38,14 @@ const (
 	Redirect         // to Decision.URL
 	Queue            // refuse with a ticket and a retry hint
 	Decline          // refuse without a ticket; the client has other options
-	Subscribe        // learn the stream's rates from upstream, then ask again with IsRepeated set
+	Subscribe        // learn the stream's rates, or with them reserve Rendition upstream; then ask again with IsRepeated
 )
 
 // Decision is the answer to a request.
 type Decision struct {
 	Action        Action
 	Entry         *ledger.Entry // with Admit; the caller must pass it to Controller.Release
-	Rendition     int           // with Admit of a viewer
+	Rendition     int           // with Admit or Subscribe of a viewer
 	URL           string
 	RetryAfter    time.Duration
 	EstimatedWait time.Duration

@@ -95,8 +95,8 @@ func (c *Controller) reserveCapacity(now time.Time, n *newcomer) (decision Decis
 			return Decision{}, false
 		}
 	}
-	if !isCostKnown { // the status alone may show that the stream is not on air
-		return Decision{Action: Subscribe}, true
+	if !isCostKnown || n.Unreserved.Has(n.rendition) { // the status alone may show that the stream is not on air
+		return Decision{Action: Subscribe, Rendition: n.rendition}, true
 	}
 	if n.Waited > 0 {
 		c.queue.served += n.requestedRate

@@ -11,9 +11,6 @@ const (
 
 	dominantRequestCount = 10  // within about demandHorizon, at this relay
 	dominantShare        = 0.2 // of this relay's requests
-	// crowdRequestCount exceeds the retries of a few queued viewers. A move is not retried so, and counts moveRequestWeight times.
-	crowdRequestCount = 40
-	moveRequestWeight = 4
 )
 
 // streamCounter has a count for each stream, and decays them exponentially.
@@ -64,11 +61,6 @@ func (p *popularity) record(streamHash uint64) {
 // isDominant reports whether the stream could lock the others out.
 func (p *popularity) isDominant(streamHash uint64) bool {
 	return p.counts[streamHash] >= max(dominantRequestCount, dominantShare*p.total)
-}
-
-// hasCrowd reports whether the stream has enough viewers here to be worth a part of a full parent's reserve.
-func (p *popularity) hasCrowd(streamHash uint64) bool {
-	return p.isDominant(streamHash) && p.counts[streamHash] >= crowdRequestCount
 }
 
 func (p *popularity) hasDominantStream() bool { return p.isDominant(p.dominantHash) }

@@ -27,8 +27,9 @@ func (c *Controller) admitResumingViewer(now time.Time, request *ViewerRequest) 
 	default:
 		return c.refuseResume(now, request.Client, size)
 	}
-	if request.Rates == nil {
-		return Decision{Action: Subscribe}
+	needsReservation := request.Handoff == wire.HandoffRebalance && request.Unreserved.Has(request.Requested)
+	if request.Rates == nil || needsReservation {
+		return Decision{Action: Subscribe, Rendition: request.Requested}
 	}
 	c.forecast.lastDemand += request.Rates[request.Requested] // a viewer that moves is no growth in demand
 	if !request.ReplacesSession {

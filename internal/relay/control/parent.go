@@ -12,7 +12,7 @@ import (
 // GetParentOptions returns the options of the server at which other relays subscribe.
 func (c *Core) GetParentOptions() live.ServerOptions {
 	return live.ServerOptions{
-		NodeID: c.Self.ID, Admit: c.AdmitSubscription,
+		NodeID: c.Self.ID, Admit: c.AdmitSubscription, AdmitClaim: c.Admission.AdmitClaim,
 		LargeRate: admission.LargeSubscriptionShare * c.Self.EgressRate, GetIncreaseExcess: c.getIncreaseExcess,
 	}
 }
@@ -25,7 +25,6 @@ func (c *Core) getIncreaseExcess(load live.Load) float64 {
 // observeUpstream tells the router what the other duties know.
 func (c *Core) observeUpstream(now time.Time) {
 	observed := upstream.Observations{IsIngestLate: c.Gateway.JudgeInput(now)}
-	observed.IsFull, observed.IsExhausted = c.Admission.GetParentFullness()
 	heardCount, silentCount := c.Parent.CountSubscribers()
 	observed.SubscriberCount, observed.AreSubscribersSilent = heardCount, silentCount > max(heardCount, 1)
 	if observed.AreSubscribersSilent {

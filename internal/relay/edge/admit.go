@@ -60,7 +60,8 @@ type Join struct {
 	// IsRevocable is admission.ViewerRequest.IsRevocable.
 	IsRevocable bool
 
-	overflowRefusal *wire.Refusal // set once the viewer is to go to a CDN
+	reservation     live.Reservation // what it waits for, or has waited for
+	overflowRefusal *wire.Refusal    // set once the viewer is to go to a CDN
 
 	query       admission.ViewerRequest
 	sessionID   uint64
@@ -75,8 +76,8 @@ type Join struct {
 func (j *Join) IsResume() bool { return j.query.Resume }
 
 // Decide answers a viewer's request, given its stream's status here. The zero Outcome means that the viewer may fit,
-// but status is pending: the caller then subscribes to the stream, and calls Decide again with the first definite
-// status, or with the zero status after timing.StatusTimeout. That second call always has an answer.
+// but that status is pending or its rendition needs a reservation. The caller then calls Decide again once the sources
+// have answered, or after timing.StatusTimeout. It waits at most once for each.
 func (c *Core) Decide(join *Join, status wire.Status) Outcome {
 	var outcome Outcome
 	if join.overflowRefusal == nil {
@@ -126,9 +127,7 @@ func (c *Core) decide(join *Join, status *wire.Status) Outcome {
 		return refuseAccess(join.tokenErr)
 	}
 	query.CanOverflow = c.canOverflow(request) && c.hasCDNCopy(request, status, now)
-	query.Unavailable = GetUnavailableRenditions(c.Upstream, c.Table, request.Stream)
-	query.IsParentExhausted = query.Unavailable != 0 && c.Upstream.IsParentExhausted(request.Stream)
-	decision := c.Admission.AdmitViewer(now, query)
+	decision := c.admitWithReservations(join, now)
 	if decision.Action == admission.Subscribe {
 		query.IsRepeated = true
 		return Outcome{}

@@ -13,6 +13,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/relay/overflow"
+	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -22,10 +23,9 @@ type Upstream interface {
 	IsIsolated() bool
 	// IsIsolatedAlone reports whether that is so, and may not be at other relays.
 	IsIsolatedAlone() bool
-	// IsParentFull reports whether the source of stream has no capacity for a further rendition.
-	IsParentFull(stream string) bool
-	// IsParentExhausted reports whether it has none in its failover reserve either.
-	IsParentExhausted(stream string) bool
+	// PeekReservations and Reserve are those of live.Table.
+	PeekReservations(stream string) (unreserved segment.RenditionSet, isRefused bool)
+	Reserve(stream string, request live.Reservation) (isGranted, isRefused bool)
 	// IsLost reports whether stream, although cached, has no source.
 	IsLost(stream string) bool
 	// AcceptsResume reports whether an admitted viewer may come here. With isMove it can also stay at its own relay.

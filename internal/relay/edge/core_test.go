@@ -53,22 +53,35 @@ func (v *testViewer) SendRecord(record wire.Message) {
 // testCore is an edge with one peer.
 type testCore struct {
 	*edge.Core
-	now                     time.Time
-	registry                *prometheus.Registry
-	isIsolated, isLost      bool
-	isParentFull, mustQueue bool
-	isParentExhausted       bool
-	evidence                ledger.Evidence
-	sessionID               uint64
+	now                time.Time
+	registry           *prometheus.Registry
+	isIsolated, isLost bool
+	mustQueue          bool
+	// needsReservations is false for a parent that has granted every rendition.
+	needsReservations bool
+	evidence          ledger.Evidence
+	sessionID         uint64
 }
 
-func (c *testCore) IsIsolated() bool              { return c.isIsolated }
-func (c *testCore) IsIsolatedAlone() bool         { return c.isIsolated }
-func (c *testCore) IsParentFull(string) bool      { return c.isParentFull }
-func (c *testCore) IsParentExhausted(string) bool { return c.isParentExhausted }
-func (c *testCore) AcceptsResume(bool) bool       { return true }
-func (c *testCore) MustQueue(string, bool) bool   { return c.mustQueue }
-func (c *testCore) IsLost(string) bool            { return c.isLost }
+func (c *testCore) IsIsolated() bool            { return c.isIsolated }
+func (c *testCore) IsIsolatedAlone() bool       { return c.isIsolated }
+func (c *testCore) AcceptsResume(bool) bool     { return true }
+func (c *testCore) MustQueue(string, bool) bool { return c.mustQueue }
+func (c *testCore) IsLost(string) bool          { return c.isLost }
+
+func (c *testCore) PeekReservations(stream string) (segment.RenditionSet, bool) {
+	if !c.needsReservations {
+		return 0, false
+	}
+	return c.Table.PeekReservations(stream)
+}
+
+func (c *testCore) Reserve(stream string, request live.Reservation) (isGranted, isRefused bool) {
+	if !c.needsReservations {
+		return true, false
+	}
+	return c.Table.Reserve(stream, request)
+}
 
 func newTestCore(t *testing.T) *testCore {
 	c := &testCore{now: time.Unix(1000, 0), registry: prometheus.NewRegistry()}

@@ -5,12 +5,9 @@ package edge
 import (
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 	"github.com/vokalo-live/vokalo/internal/relay/fanout"
 	"github.com/vokalo-live/vokalo/internal/relay/ledger"
-	"github.com/vokalo-live/vokalo/internal/timing"
-	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
 // Edge serves the viewer protocol. Each of its workers owns the partition with the same index.
@@ -54,55 +51,4 @@ func (e *Edge) TakeObservations() (evidence ledger.Delivery, delay time.Duration
 		e.metrics.addTotals(totals)
 	})
 	return evidence, delay
-}
-
-// AdmitJoin authenticates a viewer, decides its request and passes the outcome to answer, under the lock of x's worker.
-// That is at once unless the stream's status is pending, and never if x closes meanwhile. A refusal for lack of
-// capacity needs no other node.
-func (e *Edge) AdmitJoin(x *delivery.Exchange, join *Join, answer func(Outcome)) {
-	if outcome := e.Decide(join, e.Table.PeekStatus(join.Request.Stream)); outcome != (Outcome{}) {
-		answer(outcome)
-		return
-	}
-	AwaitStatus(e.Table, x, join.Request.Stream, join.IsResume(), func(status wire.Status) {
-		answer(e.Decide(join, status))
-	})
-}
-
-// AwaitStatus joins the stream's one upstream subscription. It calls done under the lock of x's worker with the
-// first definite status, or with a pending one after timing.StatusTimeout, unless x has closed by then.
-func AwaitStatus(table *live.Table, x *delivery.Exchange, stream string, isResume bool, done func(wire.Status)) {
-	wait := &statusWait{exchange: x, worker: x.GetWorker(), done: done}
-	wait.timer.Run = func(time.Time) { wait.finish(wire.Status{}) }
-	wait.worker.SetTimer(&wait.timer, wait.worker.Now().Add(timing.StatusTimeout))
-	wait.subscription = table.Subscribe(stream, live.Lease{MayUseReserve: isResume}, wait)
-}
-
-// statusWait is a live.Sink for one request. Its worker's lock guards it.
-type statusWait struct {
-	exchange     *delivery.Exchange
-	worker       *delivery.Worker
-	done         func(wire.Status)
-	timer        delivery.Task
-	subscription *live.Subscription // nil once finished
-}
-
-func (w *statusWait) HandleSegment(*live.Entry) {}
-
-func (w *statusWait) HandleStatus(status wire.Status) {
-	if status.State != wire.StatePending {
-		w.worker.Post(func() { w.finish(status) })
-	}
-}
-
-func (w *statusWait) finish(status wire.Status) {
-	if w.subscription == nil {
-		return
-	}
-	w.timer.Cancel()
-	if !w.exchange.IsClosed() {
-		w.done(status)
-	}
-	w.subscription.Close()
-	w.subscription = nil
 }

@@ -29,7 +29,7 @@ func (c *Core) UpgradeViewers() {
 	c.runOnPartitions(func(p *partition) {
 		now := c.now()
 		for _, s := range p.sessions {
-			if s.rendition >= s.requested || s.isLeaving(now) || GetUnavailableRenditions(c.Upstream, c.Table, s.stream).Has(s.requested) {
+			if s.rendition >= s.requested || s.isLeaving(now) || !MayUpgrade(c.Upstream, s.stream, s.requested) {
 				continue
 			}
 			if c.Admission.TryChange(now, s.entry, s.entry.Upgrade(), admission.GetUpgradePriority(s.entry)) {

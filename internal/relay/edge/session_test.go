@@ -28,13 +28,14 @@ const linkRate = 1e6
 
 type connectedUpstream struct{}
 
-func (connectedUpstream) IsIsolated() bool              { return false }
-func (connectedUpstream) AcceptsResume(bool) bool       { return true }
-func (connectedUpstream) IsIsolatedAlone() bool         { return false }
-func (connectedUpstream) IsParentFull(string) bool      { return false }
-func (connectedUpstream) IsParentExhausted(string) bool { return false }
-func (connectedUpstream) MustQueue(string, bool) bool   { return false }
-func (connectedUpstream) IsLost(string) bool            { return false }
+func (connectedUpstream) IsIsolated() bool            { return false }
+func (connectedUpstream) AcceptsResume(bool) bool     { return true }
+func (connectedUpstream) IsIsolatedAlone() bool       { return false }
+func (connectedUpstream) MustQueue(string, bool) bool { return false }
+func (connectedUpstream) IsLost(string) bool          { return false }
+
+func (connectedUpstream) PeekReservations(string) (segment.RenditionSet, bool) { return 0, false }
+func (connectedUpstream) Reserve(string, live.Reservation) (bool, bool)        { return true, false }
 
 var requireNoError = testutil.RequireNoError
 

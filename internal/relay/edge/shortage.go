@@ -7,7 +7,6 @@ import (
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
-	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -37,12 +36,31 @@ func (c *Core) screenByUpstream(join *Join, now time.Time) Outcome {
 
 func refuseAsIsolated() Outcome { return refuseAsUnavailable("this relay reaches no upstream") }
 
-// GetUnavailableRenditions returns the renditions of stream that only an admitted viewer may add.
-func GetUnavailableRenditions(upstream Upstream, table *live.Table, stream string) segment.RenditionSet {
-	if !upstream.IsParentFull(stream) {
-		return 0
+// admitWithReservations is admission.Controller.AdmitViewer for a viewer that adds a rendition only once the stream's
+// sources hold capacity for it. It waits for their answer at most once.
+func (c *Core) admitWithReservations(join *Join, now time.Time) admission.Decision {
+	query, hasWaited := &join.query, join.reservation.Renditions != 0
+	var isRefused bool
+	query.Unreserved, isRefused = c.Upstream.PeekReservations(query.Stream)
+	if query.Unavailable = 0; isRefused || hasWaited {
+		query.Unavailable = query.Unreserved
 	}
-	return ^table.PeekRenditions(stream)
+	decision := c.Admission.AdmitViewer(now, query)
+	if decision.Action == admission.Subscribe && query.Rates != nil {
+		join.reservation = live.Reservation{
+			Renditions: 1 << decision.Rendition, ViewerCount: 1, NeedsCache: join.Price != nil,
+		}
+	} else if isRefused && decision.Action != admission.Admit { // it counts toward the next reservation
+		c.Upstream.Reserve(query.Stream, live.Reservation{Renditions: 1 << query.Requested, ViewerCount: 1})
+	}
+	return decision
+}
+
+// MayUpgrade reports whether the sources of stream have capacity for rendition. If they have yet to be asked, a later
+// call has their answer.
+func MayUpgrade(upstream Upstream, stream string, rendition int) bool {
+	isGranted, _ := upstream.Reserve(stream, live.Reservation{Renditions: 1 << rendition})
+	return isGranted
 }
 
 // DisplaceStreams closes the viewers of streams that an upstream shortage has ended here. They resume at a relay that

@@ -15,10 +15,18 @@ type discardingSink struct{}
 func (discardingSink) HandleStatus(wire.Status)  {}
 func (discardingSink) HandleSegment(*live.Entry) {}
 
+// requireReservations makes the test answer the reservations of the returned stream.
+func (c *testCore) requireReservations(stream string) *live.Stream {
+	c.needsReservations, c.Table.Now = true, func() time.Time { return c.now }
+	return c.Table.Acquire(stream)
+}
+
 func TestOnlyAdmittedViewersAddRenditionsAtAFullParent(t *testing.T) {
 	c := newTestCore(t)
-	c.isParentFull = true
+	carried := c.requireReservations("carried")
 	c.Table.Subscribe("carried", live.Lease{}, discardingSink{}).Request(0, 0)
+	carried.RefuseReservations(c.now)
+	c.requireReservations("other").RefuseReservations(c.now)
 	for _, test := range []struct {
 		stream, rendition string
 		isAdmitted        bool
@@ -40,11 +48,14 @@ func TestOnlyAdmittedViewersAddRenditionsAtAFullParent(t *testing.T) {
 	if move.Handoff = wire.HandoffRebalance; c.Decide(&edge.Join{Request: &move}, liveStatus).Acceptance != nil {
 		t.Error("a move for balance was admitted")
 	}
-	c.isParentFull = false
 	for range 10 * time.Second / admission.TickInterval {
 		c.now = c.now.Add(admission.TickInterval)
 		c.Admission.Tick(c.now, &c.evidence)
 	}
+	if c.UpgradeViewers(); lowered.rendition != 0 {
+		t.Error("the lowered viewer was upgraded before the parent's answer")
+	}
+	carried.GrantReservation(1, c.now)
 	if c.UpgradeViewers(); lowered.rendition != 1 {
 		t.Error("the lowered viewer was not upgraded once the parent had capacity")
 	}
@@ -60,51 +71,49 @@ func TestRelayThatAloneIsCutOffQueuesNobody(t *testing.T) {
 	}
 }
 
-func TestCrowdAddsItsStreamAtAFullParent(t *testing.T) {
-	for name, test := range map[string]struct {
-		handoff         wire.HandoffReason
-		maxRefusalCount int
-	}{"newcomers": {"", 40}, "moves": {wire.HandoffRebalance, 10}} {
-		c := newTestCore(t)
-		c.isParentFull = true
-		isAdmitted := func() bool {
-			request := wire.WatchRequest{Stream: "sale", Rendition: "low", Pinned: true}
-			if test.handoff != "" {
-				request = c.newResume("sale", "low")
-				request.Handoff = test.handoff
+func TestNewcomersAndMovesWaitOnceForAReservation(t *testing.T) {
+	for _, handoff := range []wire.HandoffReason{"", wire.HandoffRebalance} {
+		for _, isGranted := range []bool{false, true} {
+			c := newTestCore(t)
+			stream, request := c.requireReservations("sale"), wire.WatchRequest{Stream: "sale", Pinned: true}
+			if handoff != "" {
+				request = c.newResume("sale", "high")
+				request.Handoff = handoff
 			}
-			return c.Decide(&edge.Join{Request: &request}, liveStatus).Acceptance != nil
+			join := &edge.Join{Request: &request}
+			if outcome := c.Decide(join, liveStatus); outcome != (edge.Outcome{}) {
+				t.Fatalf("handoff %q: outcome = %+v before the answer, expected none", handoff, outcome)
+			}
+			if isGranted {
+				stream.GrantReservation(1, c.now)
+			}
+			outcome := c.Decide(join, liveStatus)
+			if (outcome.Acceptance != nil) != isGranted || (outcome.Refusal != nil) == isGranted {
+				t.Errorf("handoff %q, isGranted = %v: outcome = %+v", handoff, isGranted, outcome)
+			}
 		}
-		refusalCount := 0
-		for refusalCount <= test.maxRefusalCount && !isAdmitted() {
-			refusalCount++
+	}
+}
+
+func TestNextReservationCountsTheViewersThatWereRefused(t *testing.T) {
+	const viewerCount = 20
+	c := newTestCore(t)
+	stream := c.requireReservations("sale")
+	stream.RefuseReservations(c.now)
+	for range viewerCount {
+		if v, _ := c.join(wire.WatchRequest{Stream: "sale", Pinned: true}); v != nil {
+			t.Fatal("a newcomer was admitted after a refusal")
 		}
-		if refusalCount == 0 || refusalCount > test.maxRefusalCount {
-			t.Errorf("%s: %d refusals before an admission, expected 1 to %d", name, refusalCount, test.maxRefusalCount)
-		}
+	}
+	if count := stream.TakeDemand(c.now, live.Linger{}).Reservation.ViewerCount; count != viewerCount {
+		t.Errorf("ViewerCount = %d, expected %d", count, viewerCount)
 	}
 }
 
 func TestFullParentIsAskedForTheStatus(t *testing.T) {
 	c := newTestCore(t)
-	c.isParentFull = true
+	c.requireReservations("ended").RefuseReservations(c.now)
 	if outcome := c.Decide(&edge.Join{Request: &wire.WatchRequest{Stream: "ended", Pinned: true}}, wire.Status{}); outcome != (edge.Outcome{}) {
 		t.Errorf("outcome = %+v with a pending status, expected a subscription", outcome)
-	}
-}
-
-func TestCrowdAddsNothingAtAnExhaustedParent(t *testing.T) {
-	c := newTestCore(t)
-	c.isParentFull, c.isParentExhausted = true, true
-	isAdmitted := func() bool {
-		return c.Decide(&edge.Join{Request: &wire.WatchRequest{Stream: "sale", Rendition: "low", Pinned: true}}, liveStatus).Acceptance != nil
-	}
-	for refusalCount := range 100 {
-		if isAdmitted() {
-			t.Fatalf("a newcomer was admitted after %d refusals, expected no admission", refusalCount)
-		}
-	}
-	if c.isParentExhausted = false; !isAdmitted() {
-		t.Error("a newcomer was refused at a parent that is only full, expected an admission")
 	}
 }

@@ -84,10 +84,14 @@ type testUpstream struct{ isShort, isLost, isUnsteady, isIsolated, isParentFull 
 func (u *testUpstream) IsIsolated() bool               { return u.isIsolated.Load() }
 func (u *testUpstream) AcceptsResume(isMove bool) bool { return !isMove || !u.isUnsteady.Load() }
 func (u *testUpstream) IsIsolatedAlone() bool          { return false }
-func (u *testUpstream) IsParentFull(string) bool       { return u.isParentFull.Load() }
-func (u *testUpstream) IsParentExhausted(string) bool  { return false }
 func (u *testUpstream) MustQueue(string, bool) bool    { return u.isShort.Load() }
-func (u *testUpstream) IsLost(string) bool             { return u.isLost.Load() }
+
+func (u *testUpstream) PeekReservations(string) (segment.RenditionSet, bool) { return 0, false }
+
+func (u *testUpstream) Reserve(string, live.Reservation) (isGranted, isRefused bool) {
+	return !u.isParentFull.Load(), u.isParentFull.Load()
+}
+func (u *testUpstream) IsLost(string) bool { return u.isLost.Load() }
 
 var requireNoError = testutil.RequireNoError
 

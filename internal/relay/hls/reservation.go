@@ -76,11 +76,15 @@ func (s *Server) getUpgradeCeiling(c claim) int {
 	return c.getCeiling(upgradableBefore)
 }
 
-// isRequestedUnavailable reports whether the session's requested variant would add a rendition at a full parent.
+// isRequestedUnavailable reports whether the session's requested variant would add a rendition without a reservation.
 func (s *Server) isRequestedUnavailable(current *session) bool {
-	unavailable, broadcast := edge.GetUnavailableRenditions(s.Upstream, s.Table, current.feed.stream), current.feed.getBroadcast()
-	return unavailable != 0 && broadcast != nil &&
-		unavailable.Has(current.claim.getAnchor().FindRendition(playlist.NewLadder(broadcast.Renditions), current.claim.requested))
+	broadcast := current.feed.getBroadcast()
+	if broadcast == nil {
+		return false
+	}
+	ladder := playlist.NewLadder(broadcast.Renditions)
+	rendition := current.claim.getAnchor().FindRendition(ladder, current.claim.requested)
+	return !edge.MayUpgrade(s.Upstream, current.feed.stream, rendition)
 }
 
 // mayUpgrade reports whether a session with the variants up to ceiling may now be given the requested one.

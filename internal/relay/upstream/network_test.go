@@ -48,7 +48,9 @@ type node struct {
 	sources []*Source
 
 	isDown, isPaused, isFull bool
-	subscribeCount           int // received
+	isPreviousRelease        bool
+	admitClaim               func(live.Claim, live.Load) bool // nil admits all
+	subscribeCount           int                              // received
 	handedOff, displaced     []string
 	isCutFrom                map[*node]bool // also on links that open later
 	backlogDelay             time.Duration  // as its heartbeats report it
@@ -81,6 +83,9 @@ func (p *pipe) Send(message wire.Message) {
 func (p *pipe) GetStaleness() time.Duration { return max(p.staleness, p.server.now.Sub(p.heardAt)) }
 func (p *pipe) GetPeerState() link.PeerState {
 	state := link.PeerState{HasHeartbeat: true, Silence: p.server.now.Sub(p.heardAt), Staleness: p.GetStaleness()}
+	if !p.server.isPreviousRelease {
+		state.Version = link.Version
+	}
 	state.BacklogDelay = p.server.backlogDelay
 	if router := p.server.router; router != nil {
 		state.Status, state.Conditions = router.GetUnreachableShards(), router.GetConditions()
@@ -144,6 +149,12 @@ func (n *network) addNode(description topology.Node) {
 // start gives n the state of a new process.
 func (n *node) start() {
 	options := live.ServerOptions{Admit: func(wire.Subscribe, live.Load) bool { n.subscribeCount++; return !n.isFull }}
+	options.AdmitClaim = func(claim live.Claim, load live.Load) wire.ReservationAnswer {
+		if n.admitClaim == nil || n.admitClaim(claim, load) {
+			return wire.AnswerGranted
+		}
+		return wire.AnswerSourceFull
+	}
 	if n.isDown, n.sources = false, nil; n.Role == topology.RoleOrigin {
 		n.table = live.NewOriginTable()
 		n.stream = n.table.Acquire(testStream)

@@ -43,8 +43,9 @@ type route struct {
 	stateSince time.Time
 
 	avoidUntil     map[*Source]time.Time
-	requestedSince time.Time // zero while no rendition is requested
-	hasParts       bool      // some rendition is requested in parts
+	fullAt         map[*Source]time.Time // of each wire.AnswerSourceFull that no grant has followed
+	requestedSince time.Time             // zero while no rendition is requested
+	hasParts       bool                  // some rendition is requested in parts
 	forgottenSince time.Time
 	expiresAt      time.Time // when its sources' wire.StateExpired is published; zero while they report another state
 
@@ -68,6 +69,7 @@ type path struct {
 	status         wire.Status
 	receivedStatus wire.Status // ahead of status; belongs to Connection.HandleFrame
 	requests       [segment.MaxRenditions]struct{ isActive, hasParts bool }
+	reservations   pathReservations
 }
 
 // reconcileRoute brings a route's paths in line with its demand and with the health of the sources.
@@ -110,6 +112,7 @@ func (r *Router) reconcileRoute(current *route, now time.Time) {
 			r.sendRequests(p, &demand, now)
 		}
 	}
+	current.answerReservations(&demand, selected.targets, now)
 	current.publishStatus(selected.isPartial, r.getExpiryDelay(current, now), now)
 
 	state := stateSettled
@@ -137,10 +140,7 @@ func (r *Router) reconcileRoute(current *route, now time.Time) {
 func (r *Router) getLinger(current *route, now time.Time) (linger live.Linger) {
 	for _, p := range current.paths {
 		// The subscribers may have moved to a parent that pulls the stream too.
-		isHallShort := p.source.isPacedHall(now) && p.source.getDelay() >= minDelay
-		// A parent reserves the lowest rendition for the status alone, so queued viewers would keep it full.
-		keepsParentFull := current.requestedSince.IsZero() && p.source.isFull
-		if isHallShort || keepsParentFull {
+		if p.source.isPacedHall(now) && p.source.getDelay() >= minDelay {
 			return linger
 		}
 	}
@@ -307,6 +307,9 @@ func (r *Router) sendRequests(p *path, demand *live.Demand, now time.Time) {
 	for index, rendition := range demand.Renditions {
 		sent := &p.requests[index]
 		if rendition.Active == sent.isActive && rendition.Parts == sent.hasParts && !rendition.Rewind {
+			continue
+		}
+		if rendition.Active && !p.mayRequest(index, now) {
 			continue
 		}
 		cursor := r.limitCursor(p, rendition, !sent.isActive, now)

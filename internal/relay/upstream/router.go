@@ -194,7 +194,6 @@ func (r *Router) updateSources(now time.Time) (isHealthChanged bool) {
 		if isUnsteady && !r.holdsSlot && slices.ContainsFunc(r.holders, isSource) {
 			source.unsteadyAt = now
 		}
-		r.updateFullness(source, now)
 		source.logHealth(r.logger, now)
 		if source.connection.countPaths() == 0 && now.Sub(source.usedAt) > sourceIdleTimeout {
 			r.removeSource(source)

@@ -407,10 +407,11 @@ func TestOnlyTheStatusLingersOutsideTheSite(t *testing.T) {
 	v, parent := n.startViewer(false)
 	v.subscription.Close()
 	n.run(timing.SubscriptionLinger - time.Second)
-	if v.expectSources(parent.ID); v.table.PeekRenditions(testStream) != 0 {
+	v.expectSources(parent.ID)
+	if unreserved, _ := v.table.PeekReservations(testStream); !unreserved.Has(0) {
 		t.Error("the edge receives a rendition that has no viewer")
 	}
-	if parent.table.PeekRenditions(testStream) == 0 {
+	if unreserved, _ := parent.table.PeekReservations(testStream); unreserved.Has(0) {
 		t.Error("the parent has dropped the rendition before SubscriptionLinger has passed")
 	}
 	next := v.addViewer(false)

@@ -45,7 +45,7 @@ func (r *Router) addSecondFeed(
 		second, isFound = findLateFeed(current, first, slots)
 	}
 	isOpen := isFound && current.findPath(second) != nil
-	isShort := isFound && (r.mustYieldSecondFeeds(now) || second.source.isFull)
+	isShort := isFound && (r.mustYieldSecondFeeds(now) || second.source.isFull(now))
 	switch {
 	case isOpen && isShort:
 		jitter := topology.MixHash(r.selfHash^current.hash) % uint64(secondFeedBackoff)

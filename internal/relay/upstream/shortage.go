@@ -30,8 +30,6 @@ type Observations struct {
 	SubscriberCount      int
 	// IsIngestLate is link.ConditionIngestLate.
 	IsIngestLate bool
-	// IsFull is link.ConditionFull, and IsExhausted is link.ConditionExhausted.
-	IsFull, IsExhausted bool
 }
 
 // Observe replaces the previous observations.

@@ -53,12 +53,7 @@ type Source struct {
 	isSaturated bool
 	unsteadyAt  time.Time // the latest at which it reported link.ConditionUnsteady
 
-	// isFull: it has reported link.ConditionFull, and fullUntil has not passed.
-	isFull    bool
-	fullUntil time.Time
-	// isExhausted is the same for link.ConditionExhausted.
-	isExhausted    bool
-	exhaustedUntil time.Time
+	refusedAt time.Time // of the latest reservation that it refused
 
 	loggedAt            time.Time
 	unloggedChangeCount int
@@ -282,6 +277,12 @@ func (c *Connection) HandleFrame(now time.Time, frame wire.Frame) error {
 		message, err := wire.ParseRejection(frame)
 		if p := c.findPath(message.ID); err == nil && p != nil {
 			c.queuePathEvent(p, func(now time.Time) { r.handleRejection(p, message, now) })
+		}
+		return err
+	case wire.TypeReservation:
+		message, err := wire.ParseReservation(frame)
+		if p := c.findPath(message.ID); err == nil && p != nil {
+			c.queuePathEvent(p, func(now time.Time) { p.handleReservation(message, now) })
 		}
 		return err
 	case wire.TypeAccessNotice:

@@ -18,8 +18,6 @@ type state struct {
 	isCongested       bool
 	unhealthyIDs      []string
 	conditions        link.Conditions
-	fullParents       fullParents
-	exhaustedParents  fullParents
 	isFaultShared     bool // see Router.isFaultShared
 
 	// isSiteIngestLate: most parents, which are the preferred gateways too, report link.ConditionIngestLate.
@@ -39,18 +37,16 @@ type state struct {
 func (r *Router) publishState(now time.Time) {
 	r.cutOff.update(&r.observed, now)
 	next := state{
-		isReconnecting:   max(now.Sub(r.recovery.isolatedAt), now.Sub(r.recovery.cutAt)) < reconnectTime,
-		isCutOff:         r.cutOff.isActive,
-		isCutEnding:      r.cutOff.isEnding(),
-		isIsolated:       true,
-		fullParents:      r.listFullParents(func(source *Source) bool { return source.isFull }),
-		exhaustedParents: r.listFullParents(func(source *Source) bool { return source.isExhausted }),
-		isFaultShared:    r.witnesses.isFaultShared,
-		isCongested:      r.recovery.isCongested,
-		acceptsStreams:   r.acceptsStreams(now),
-		isLinkFull:       r.recovery.isCongested || r.recovery.lacksCapacity(now),
-		lostStreams:      r.lostStreams,
-		shedStreams:      r.shedStreams,
+		isReconnecting: max(now.Sub(r.recovery.isolatedAt), now.Sub(r.recovery.cutAt)) < reconnectTime,
+		isCutOff:       r.cutOff.isActive,
+		isCutEnding:    r.cutOff.isEnding(),
+		isIsolated:     true,
+		isFaultShared:  r.witnesses.isFaultShared,
+		isCongested:    r.recovery.isCongested,
+		acceptsStreams: r.acceptsStreams(now),
+		isLinkFull:     r.recovery.isCongested || r.recovery.lacksCapacity(now),
+		lostStreams:    r.lostStreams,
+		shedStreams:    r.shedStreams,
 	}
 	for shard, nodes := range r.origins {
 		if !slices.ContainsFunc(nodes[:], r.isNodeReachable) {
@@ -77,12 +73,6 @@ func (r *Router) publishState(now time.Time) {
 	}
 	if r.observed.IsIngestLate {
 		next.conditions |= link.ConditionIngestLate
-	}
-	if r.observed.IsFull {
-		next.conditions |= link.ConditionFull
-	}
-	if r.observed.IsExhausted {
-		next.conditions |= link.ConditionExhausted
 	}
 	if previous := r.state.Swap(&next); (previous.conditions^next.conditions)&link.ConditionShortage != 0 {
 		r.logger.Warn("upstream shortage changed", "is_short", r.recovery.isShort(now))
