@@ -48,6 +48,9 @@ func TestEvenSeedsFailOneNodeAtATime(t *testing.T) {
 			if fault.RestartAfterS != nil {
 				previousEndS += *fault.RestartAfterS
 			}
+			if fault.Repeat != nil {
+				previousEndS += float64(fault.Repeat.Count) * fault.Repeat.EveryS
+			}
 			mayMiss := fault.Action == scenario.ActionTakeover || fault.Action == scenario.ActionThrottle
 			if fault.MayShed || fault.MaxMissed > 0 && !mayMiss {
 				t.Errorf("fault %+v allows misses", fault)

@@ -15,6 +15,8 @@ const (
 	disruptionMaxMissed = 3
 	// reopenS is the time that a restarted broadcaster gets to become a target again.
 	reopenS = 1
+	// recurrenceCount stalls make a relay relapse twice.
+	recurrenceCount = 3
 )
 
 type generator struct {
@@ -57,7 +59,9 @@ func (g *generator) drawFault(atS float64) (fault scenario.Fault, lengthS float6
 		fault.RestartAfterS = new(lengthS)
 		g.drawDisk(&fault)
 	case scenario.ActionPause:
-		fault.ForS = lengthS
+		if fault.ForS = lengthS; fault.Target.Tier.IsRelay() && g.random.IntN(2) == 0 {
+			lengthS = g.makeRecurring(&fault)
+		}
 	case scenario.ActionPartition:
 		fault.ForS, fault.From = lengthS, g.drawPeers(fault.Target.Tier)
 		fault.Direction = drawChoice(g, scenario.DirectionBoth, scenario.DirectionBoth, scenario.DirectionInbound, scenario.DirectionOutbound)
@@ -78,6 +82,14 @@ func (g *generator) drawFault(atS float64) (fault scenario.Fault, lengthS float6
 		fault.MaxMissed, fault.MayShed = int(math.Ceil(lengthS))+10, true
 	}
 	return fault, lengthS
+}
+
+// makeRecurring turns a pause into the short, repeated stalls of a slow machine. It returns the seconds until the last
+// has ended.
+func (g *generator) makeRecurring(fault *scenario.Fault) (lengthS float64) {
+	fault.ForS = roundToTenth(0.5 + 1.5*g.random.Float64())
+	fault.Repeat = &scenario.Repeat{EveryS: drawChoice(g, 3.0, 4.0, 5.0), Count: recurrenceCount}
+	return recurrenceCount*fault.Repeat.EveryS + fault.ForS
 }
 
 // mayLackTarget reports whether fault targets the named channel's broadcaster while an earlier fault may keep it killed.
