@@ -19,7 +19,7 @@ const (
 	cutRecoveryTime = 7 * time.Second
 	// minQueueingCount sources that queue have a common cause. One alone has failed, and its streams move.
 	minQueueingCount = 2
-	// maxQueueingGap, as after a source has trimmed its backlog, does not end a period of congestion.
+	// maxQueueingGap, as after a source has trimmed its backlog, does not end a period of congestion, unless the link drains.
 	maxQueueingGap = 1500 * time.Millisecond
 	// A source is delayed if its latest heartbeat, and the media behind it, have waited for minDelay.
 	minDelay = 150 * time.Millisecond
@@ -39,7 +39,8 @@ type recovery struct {
 	// isCongested: one source delivers late while another is delayed too, or that was so within timing.SteadyTime.
 	isCongested                 bool
 	congestedSince, congestedAt time.Time
-	isLasting                   bool // the congestion is too long for the backlog of a cut
+	drainedAt                   time.Time // the latest at which no source queued and the relay was not slowed
+	isLasting                   bool      // the congestion is too long for the backlog of a cut
 	// isSlowed: at least half of the sources show a queue, as they do just before the relay is congested.
 	isSlowed bool
 	// isUnsteady: the relay is congested, or has no punctual source, or had no healthy one within timing.SteadyTime,
@@ -72,6 +73,10 @@ func (r *recovery) update(sources []*Source, receivedSize int64, now time.Time) 
 	if r.hasStarted = r.hasStarted || t.isAnyHealthy; r.hasStarted && !t.isAnyHealthy {
 		r.isolatedAt = now
 	}
+	r.isSlowed = t.slowedCount >= minQueueingCount && 2*t.slowedCount >= len(sources)
+	if !r.isSlowed && !t.isAnyQueueing {
+		r.drainedAt, r.congestedSince = now, now
+	}
 	if t.isAnyQueueing && t.delayedCount >= minQueueingCount {
 		if now.Sub(r.congestedAt) > maxQueueingGap {
 			r.congestedSince = now
@@ -85,7 +90,6 @@ func (r *recovery) update(sources []*Source, receivedSize int64, now time.Time) 
 	if r.isLasting && t.laggingCount >= max(minQueueingCount, (t.parents.count+1)/2) {
 		r.shortAt = now
 	}
-	r.isSlowed = t.slowedCount >= minQueueingCount && 2*t.slowedCount >= len(sources)
 	isLinkCongested := now.Sub(r.congestedAt) < timing.SteadyTime
 	isLinkUnsteady := isLinkCongested || !t.isAnyPunctual || now.Sub(r.isolatedAt) < timing.SteadyTime ||
 		r.isAfterSharedCut(now)
@@ -157,6 +161,12 @@ func (r *recovery) isAfterSharedCut(now time.Time) bool {
 func (r *recovery) lacksCapacity(now time.Time) bool {
 	isLongCongested := r.isCongested && r.congestedAt.Sub(r.congestedSince) >= timing.SteadyTime
 	return r.isAfterSharedCut(now) || r.isReturning(now) || isLongCongested && now.Sub(r.manyLateAt) < timing.SteadyTime
+}
+
+// isLinkFull reports whether the shared link has a standing queue, or lacksCapacity. Segments that end together form
+// a queue too, but that drains before the next ones end.
+func (r *recovery) isLinkFull(now time.Time) bool {
+	return r.isCongested && now.Sub(r.drainedAt) > timing.MaxSegmentDuration || r.lacksCapacity(now)
 }
 
 // explainsLag reports whether late is pacing a backlog, or is probably behind the same queue as the other sources,

@@ -283,3 +283,21 @@ func TestCatchUpOfAFailoverCausesNoFurtherMove(t *testing.T) {
 		t.Errorf("the route stays at %s, expected it to leave at a lag of %v", other.ID, slowedLagLimit)
 	}
 }
+
+func TestQueueThatDrainsEachSecondQueuesNoNewcomer(t *testing.T) {
+	n := newNetwork(t, 1)
+	v, _ := n.startViewer(false)
+	n.addTail(v.node, 40)
+	v.setAudience(secondFeedAudience)
+	for step := range 2 * int(shortageDelay/idleDelay) {
+		for _, parent := range n.nodes[2:4] {
+			parent.backlogDelay = time.Duration(step%8) * idleDelay
+		}
+		if n.run(idleDelay); v.router.MustQueue("new", true) || len(v.listSources()) != 2 {
+			t.Fatalf("at step %d the edge queues a newcomer, or has the feeds %v", step, v.listSources())
+		}
+	}
+	if !v.router.IsCongested() {
+		t.Error("the bursts did not congest the edge, expected that they do")
+	}
+}

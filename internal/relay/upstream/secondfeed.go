@@ -27,11 +27,6 @@ func (f *secondFeed) update(audience int) {
 	f.isNeeded = audience >= secondFeedAudience || f.isNeeded && 2*audience >= secondFeedAudience
 }
 
-// mustYieldSecondFeeds reports whether a link that the parents share is short. Parents that stall do not slow most others.
-func (r *Router) mustYieldSecondFeeds(now time.Time) bool {
-	return r.recovery.lacksCapacity(now) || r.recovery.isCongested && r.recovery.isSlowed
-}
-
 // addSecondFeed adds a further parent to selected, which has one of candidates.
 func (r *Router) addSecondFeed(
 	selected *selection, current *route, candidates []target, slots []topology.Slot, now time.Time,
@@ -45,7 +40,7 @@ func (r *Router) addSecondFeed(
 		second, isFound = findLateFeed(current, first, slots)
 	}
 	isOpen := isFound && current.findPath(second) != nil
-	isShort := isFound && (r.mustYieldSecondFeeds(now) || second.source.isFull(now))
+	isShort := isFound && (r.recovery.isLinkFull(now) || second.source.isFull(now))
 	switch {
 	case isOpen && isShort:
 		jitter := topology.MixHash(r.selfHash^current.hash) % uint64(secondFeedBackoff)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -114,7 +115,7 @@ func TestSecondFeedYieldsToAShortLinkAndReturnsLater(t *testing.T) {
 		parent.backlogDelay, getOtherParent(parent).backlogDelay = delay, min(delay, 2*minDelay)
 	}
 	setDelays(time.Second)
-	n.run(3 * idleDelay)
+	n.run(timing.MaxSegmentDuration + 2*idleDelay)
 	if ids := v.listSources(); len(ids) != 1 || v.displaced != nil {
 		t.Fatalf("on a short link the edge pulls from %v and sheds %v, expected one feed and no shedding", ids, v.displaced)
 	}

@@ -44,7 +44,7 @@ func (r *Router) publishState(now time.Time) {
 		isFaultShared:  r.witnesses.isFaultShared,
 		isCongested:    r.recovery.isCongested,
 		acceptsStreams: r.acceptsStreams(now),
-		isLinkFull:     r.recovery.isCongested || r.recovery.lacksCapacity(now),
+		isLinkFull:     r.recovery.isLinkFull(now),
 		lostStreams:    r.lostStreams,
 		shedStreams:    r.shedStreams,
 	}
