@@ -42,6 +42,8 @@ const (
 const (
 	// RouteTickInterval is how often a relay evaluates its sources' health and its routes' deadlines.
 	RouteTickInterval = 100 * time.Millisecond
+	// StandbyDialLag is the lag of a parent at which its routes dial those of their other holders that have no link.
+	StandbyDialLag = 300 * time.Millisecond
 	// SubscribeTimeout is how long a parent may leave a subscription unanswered before the next source is tried.
 	SubscribeTimeout = 600 * time.Millisecond
 	// StatusTimeout is how long a join waits for the status of a stream that the relay does not carry yet.

@@ -14,7 +14,7 @@ func (r *Router) listSourceCandidates(
 	current *route, location *streamLocation, now time.Time,
 ) (candidates []target, areHallsDown bool) {
 	for _, slot := range location.slots {
-		parent := r.acquireSource(r.view.Nodes[slot.Holder], now)
+		parent := r.findSource(r.view.Nodes[slot.Holder])
 		switch {
 		case parent == nil || !parent.isHealthy:
 		case location.neededShards&^parent.unreachableShards == 0:

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -35,6 +36,9 @@ type network struct {
 	cutter      *segment.Cutter
 	chunk       segment.Chunk
 	isCapturing bool
+
+	dialDelay time.Duration // from Driver.Connect until a link can open
+	dialedAt  map[*Source]time.Time
 }
 
 // node implements Driver.
@@ -106,16 +110,19 @@ func (serverEnd) SetBacklog(link.Backlog)         {}
 func (serverEnd) GetPeerStaleness() time.Duration { return 0 }
 
 func (*node) Wake()                       {}
-func (n *node) Connect(source *Source)    { n.sources = append(n.sources, source) }
 func (n *node) Fence(grant topology.Slot) { n.server.Fence(grant) }
 func (n *node) HandOff(streams []string)  { n.handedOff = streams }
 func (n *node) Displace(streams []string) { n.displaced = streams }
+func (n *node) Connect(source *Source) {
+	n.sources, n.dialedAt[source] = append(n.sources, source), n.now
+}
 func (n *node) Disconnect(source *Source) {
 	n.sources = slices.DeleteFunc(n.sources, func(other *Source) bool { return other == source })
 }
 
 func newNetwork(t *testing.T, edgeCount int) *network {
 	n := &network{T: t, now: time.Unix(1000, 0), cutter: segment.NewCutter(testBroadcast), isCapturing: true}
+	n.dialedAt = map[*Source]time.Time{}
 	n.startedAt, n.chunk.Anchor.CaptureTime = n.now, n.now
 	n.view = &topology.View{ShardCount: 1, LastToken: 1, Nodes: map[string]*topology.Node{}}
 	for _, hall := range topology.Halls {
@@ -170,6 +177,18 @@ func (n *node) applyView(view *topology.View) {
 	if n.server.FenceView(view); n.router != nil {
 		n.router.SetView(view)
 	}
+}
+
+// changeView applies a copy of the view that change has modified, and lets the routes settle.
+func (n *network) changeView(change func(*topology.View)) {
+	view := *n.view
+	view.Nodes, view.HotStreams = maps.Clone(view.Nodes), map[string][]topology.Slot{}
+	n.view = &view
+	change(&view)
+	for _, each := range n.nodes {
+		each.applyView(&view)
+	}
+	n.run(sourceIdleTimeout + time.Second)
 }
 
 func (n *network) findNode(id string) *node {
@@ -235,7 +254,8 @@ func (n *network) updatePipes() {
 		for _, source := range subscriber.sources {
 			server := n.findNode(source.Node.ID)
 			isReachable := !subscriber.isDown && !server.isDown && !subscriber.isCutFrom[server]
-			if isReachable && !slices.ContainsFunc(n.pipes, func(p *pipe) bool { return p.source == source }) {
+			isDialed := n.now.Sub(n.dialedAt[source]) >= n.dialDelay
+			if isReachable && isDialed && !slices.ContainsFunc(n.pipes, func(p *pipe) bool { return p.source == source }) {
 				p := &pipe{subscriber: subscriber, server: server, source: source, heardAt: n.now}
 				p.peer, p.connection = server.server.AddPeer(subscriber.ID, subscriber.Tier, serverEnd{p}),
 					subscriber.router.AddConnection(source, p)

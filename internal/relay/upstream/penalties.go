@@ -22,11 +22,14 @@ func (r *Router) blameLateParents(now time.Time) {
 	}
 }
 
+func (s *Source) isPenalized(now time.Time) bool {
+	return s.score.GetRemainingShare(now) > maxRemainingShare
+}
+
 // deferPenalizedCandidates moves the parents that have a penalty, and that current does not use, to the end.
 func deferPenalizedCandidates(current *route, candidates []target, now time.Time) {
 	getRank := func(candidate target) int {
-		isPenalized := candidate.source.score.GetRemainingShare(now) > maxRemainingShare
-		return countIf(isPenalized && !current.hasPathAt(candidate.source))
+		return countIf(candidate.source.isPenalized(now) && !current.hasPathAt(candidate.source))
 	}
 	slices.SortStableFunc(candidates, func(a, b target) int { return getRank(a) - getRank(b) })
 }

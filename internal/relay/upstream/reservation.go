@@ -116,14 +116,18 @@ func (s *Source) isFull(now time.Time) bool {
 	return now.Sub(s.refusedAt) < timing.ReservationRetryInterval
 }
 
-// deferFullCandidates moves the parents that were full for current to the end of candidates, the latest last. A route
-// that receives media stays where it is: a move would add those renditions without a reservation.
-func deferFullCandidates(current *route, candidates []target) {
-	getRefusalTime := func(candidate target) time.Time {
-		if !current.requestedSince.IsZero() && current.hasPathAt(candidate.source) {
-			return time.Time{}
-		}
-		return current.fullAt[candidate.source]
+// getRefusalTime returns when source was last full for r, or the zero time. A route that receives media stays where it
+// is: a move would add those renditions without a reservation.
+func (r *route) getRefusalTime(source *Source) time.Time {
+	if !r.requestedSince.IsZero() && r.hasPathAt(source) {
+		return time.Time{}
 	}
-	slices.SortStableFunc(candidates, func(a, b target) int { return getRefusalTime(a).Compare(getRefusalTime(b)) })
+	return r.fullAt[source]
+}
+
+// deferFullCandidates moves the parents that were full for current to the end of candidates, the latest last.
+func deferFullCandidates(current *route, candidates []target) {
+	slices.SortStableFunc(candidates, func(a, b target) int {
+		return current.getRefusalTime(a.source).Compare(current.getRefusalTime(b.source))
+	})
 }

@@ -59,21 +59,22 @@ type Router struct {
 	receivedSize atomic.Int64 // of deliveries since the latest tick
 
 	// The remaining fields belong to the owner.
-	view         *topology.View
-	origins      [][2]*topology.Node // by shard
-	holders      []*topology.Node    // sorted by ID
-	holdsSlot    bool
-	newerGrants  map[string]topology.Slot // by slot ID; learned from rejections, ahead of the view
-	connected    []*Source                // in order of creation
-	sources      []*Source                // those of connected that supply media
-	standbyNode  *topology.Node           // the origin to which a relay outside the site keeps a link
-	standby      *Source
-	sourcesByID  map[string]*Source
-	routes       []*route // as of rankRoutes, then in order of creation; a closed one stays until the next tick
-	routesByName map[string]*route
-	lastPathID   uint64
-	tickedAt     time.Time
-	wasTickLate  bool
+	view            *topology.View
+	origins         [][2]*topology.Node // by shard
+	holders         []*topology.Node    // sorted by ID
+	standingParents []*topology.Node    // those of holders that are always connected
+	holdsSlot       bool
+	newerGrants     map[string]topology.Slot // by slot ID; learned from rejections, ahead of the view
+	connected       []*Source                // in order of creation
+	sources         []*Source                // those of connected that supply media
+	standbyNode     *topology.Node           // the origin to which a relay outside the site keeps a link
+	standby         *Source
+	sourcesByID     map[string]*Source
+	routes          []*route // as of rankRoutes, then in order of creation; a closed one stays until the next tick
+	routesByName    map[string]*route
+	lastPathID      uint64
+	tickedAt        time.Time
+	wasTickLate     bool
 
 	recovery         recovery
 	standIns         standIns
@@ -162,7 +163,8 @@ func (r *Router) Tick(now time.Time) {
 	}
 	for _, each := range r.routes {
 		isSettled := each.state == stateSettled && !each.secondFeed.isNeeded
-		if isHealthChanged || !isSettled || each.hasParts && each.hasLateSource(now) {
+		isAtRisk := each.hasParts && each.hasLateSource(now) || r.mayNeedLink(each)
+		if isHealthChanged || !isSettled || isAtRisk {
 			r.reconcileRoute(each, now)
 		}
 	}
@@ -189,7 +191,7 @@ func (r *Router) updateSources(now time.Time) (isHealthChanged bool) {
 		isHealthChanged = isHealthChanged || isChanged && source.suppliesMedia
 		// A parent whose own sources queue is as good as late. Parents do not pass that on, and former
 		// parents do not count, or they would sustain it.
-		isSource := func(holder *topology.Node) bool { return holder != nil && holder.ID == source.Node.ID }
+		isSource := func(holder *topology.Node) bool { return holder.ID == source.Node.ID }
 		isUnsteady := source.peer.Conditions&link.ConditionUnsteady != 0
 		if isUnsteady && !r.holdsSlot && slices.ContainsFunc(r.holders, isSource) {
 			source.unsteadyAt = now
@@ -199,7 +201,7 @@ func (r *Router) updateSources(now time.Time) (isHealthChanged bool) {
 			r.removeSource(source)
 		}
 	}
-	r.recovery.update(r.sources, r.receivedSize.Swap(0), now)
+	r.recovery.update(r.listJudgedSources(), r.receivedSize.Swap(0), now)
 	r.blameLateParents(now)
 	return isHealthChanged
 }
@@ -236,7 +238,7 @@ func (r *Router) requestNames(shard int, now time.Time) {
 	if r.holdsSlot {
 		sources = r.acquireOrigins(shard, now)
 	} else {
-		for _, holder := range r.holders {
+		for _, holder := range r.standingParents {
 			if parent := r.acquireSource(holder, now); parent != nil && parent.isHealthy && parent.unreachableShards&(1<<shard) == 0 {
 				sources = append(sources, parent)
 			}
@@ -250,19 +252,6 @@ func (r *Router) requestNames(shard int, now time.Time) {
 			source.connection.link.Send(r.Table.MakeNamesRequest(shard, source.getHallIndex()))
 		}
 	}
-}
-
-// keepStandingLinks keeps connections open, so that a failover needs no handshake, and has a punctual link to go by.
-func (r *Router) keepStandingLinks(now time.Time) {
-	for _, holder := range r.holders {
-		r.acquireSource(holder, now)
-	}
-	if r.holdsSlot || r.self.Tier == topology.TierCentral {
-		for shard := range r.origins {
-			r.acquireOrigins(shard, now)
-		}
-	}
-	r.standby = r.acquireSource(r.standbyNode, now)
 }
 
 // selectStandby spreads the relays over the origins that are alive. It returns nil if there is none.
@@ -297,11 +286,17 @@ func (r *Router) SetView(view *topology.View) {
 			holderIDs[slot.Holder] = true
 		}
 	}
-	r.queueEvent(func(now time.Time) {
-		r.view, r.origins, r.holdsSlot, r.holders = view, origins, holderIDs[r.self.ID], nil
-		for _, id := range slices.Sorted(maps.Keys(holderIDs)) {
-			r.holders = append(r.holders, view.Nodes[id])
+	var holders []*topology.Node
+	for _, id := range slices.Sorted(maps.Keys(holderIDs)) {
+		if holder := view.Nodes[id]; holder != nil {
+			holders = append(holders, holder)
 		}
+	}
+	standingParents := selectStandingParents(view, holders, r.selfHash)
+	r.queueEvent(func(now time.Time) {
+		r.view, r.origins = view, origins
+		r.holders, r.standingParents = holders, standingParents
+		r.holdsSlot = holderIDs[r.self.ID]
 		r.standbyNode = r.selectStandby()
 		r.Table.SetShardTable(view.GetShardTable())
 		r.reconcileAllRoutes(now)

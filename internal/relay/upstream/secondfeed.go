@@ -11,7 +11,8 @@ const (
 	// A route has a second feed from secondFeedAudience viewers, at which that costs under 3% of what they are sent,
 	// until it has half as many.
 	secondFeedAudience = 100
-	// secondFeedBackoff, or up to twice as long, follows a second feed that has yielded. Its return can fill the link again.
+	// secondFeedBackoff, or up to twice as long, follows a second feed that has yielded. Its return can fill
+	// the link again.
 	secondFeedBackoff = 30 * time.Second
 )
 
@@ -27,12 +28,14 @@ func (f *secondFeed) update(audience int) {
 	f.isNeeded = audience >= secondFeedAudience || f.isNeeded && 2*audience >= secondFeedAudience
 }
 
+func (f *secondFeed) isDue(now time.Time) bool { return f.isNeeded && !now.Before(f.blockedUntil) }
+
 // addSecondFeed adds a further parent to selected, which has one of candidates.
 func (r *Router) addSecondFeed(
 	selected *selection, current *route, candidates []target, slots []topology.Slot, now time.Time,
 ) {
 	feed, first := &current.secondFeed, selected.targets[0]
-	if !feed.isNeeded || now.Before(feed.blockedUntil) {
+	if !feed.isDue(now) {
 		return
 	}
 	second, isFound := selectSecondParent(current, first, candidates)
@@ -58,7 +61,8 @@ func selectSecondParent(current *route, first target, candidates []target) (seco
 		if candidate.source == first.source {
 			continue
 		}
-		rank := 2*candidate.source.Node.CountSharedRisks(&first.source.Node) + countIf(current.findPath(candidate) == nil)
+		riskCount := candidate.source.Node.CountSharedRisks(&first.source.Node)
+		rank := 2*riskCount + countIf(current.findPath(candidate) == nil)
 		if !isFound || rank < lowestRank {
 			second, lowestRank, isFound = candidate, rank, true
 		}

@@ -2,7 +2,6 @@ package upstream
 
 import (
 	"fmt"
-	"maps"
 	"testing"
 	"time"
 
@@ -74,19 +73,15 @@ func TestParentsThatStallInTurnDelayNothing(t *testing.T) {
 func TestSecondFeedIsInTheOtherHall(t *testing.T) {
 	for loneIndex := range 4 {
 		n := newNetwork(t, 1)
-		view := *n.view
-		view.Nodes, view.HotStreams = maps.Clone(view.Nodes), map[string][]topology.Slot{}
-		n.view = &view
-		for index := range 4 {
-			id, hall := fmt.Sprint("extra-", index), topology.Halls[countIf(index == loneIndex)]
-			n.addNode(topology.Node{ID: id, Role: topology.RoleRelay, Tier: topology.TierCentral, Hall: hall})
-			view.HotStreams[testStream] = append(view.HotStreams[testStream], topology.Slot{ID: id, Holder: id, Token: 1})
-		}
-		view.Groups[topology.GetGroup(testStream)] = nil
-		for _, each := range n.nodes {
-			each.applyView(&view)
-		}
-		n.run(2 * failbackDelay)
+		n.changeView(func(view *topology.View) {
+			for index := range 4 {
+				id, hall := fmt.Sprint("extra-", index), topology.Halls[countIf(index == loneIndex)]
+				n.addNode(topology.Node{ID: id, Role: topology.RoleRelay, Tier: topology.TierCentral, Hall: hall})
+				slot := topology.Slot{ID: id, Holder: id, Token: 1}
+				view.HotStreams[testStream] = append(view.HotStreams[testStream], slot)
+			}
+			view.Groups[topology.GetGroup(testStream)] = nil
+		})
 		v, _ := n.startViewer(false)
 		v.setAudience(secondFeedAudience)
 		if ids := v.listSources(); len(ids) != 2 || n.findNode(ids[0]).Hall == n.findNode(ids[1]).Hall {
@@ -117,7 +112,8 @@ func TestSecondFeedYieldsToAShortLinkAndReturnsLater(t *testing.T) {
 	setDelays(time.Second)
 	n.run(timing.MaxSegmentDuration + 2*idleDelay)
 	if ids := v.listSources(); len(ids) != 1 || v.displaced != nil {
-		t.Fatalf("on a short link the edge pulls from %v and sheds %v, expected one feed and no shedding", ids, v.displaced)
+		t.Fatalf("on a short link the edge pulls from %v and sheds %v, expected one feed and no shedding",
+			ids, v.displaced)
 	}
 	setDelays(0)
 	n.run(secondFeedBackoff - time.Second)

@@ -64,6 +64,7 @@ func (r *Router) selectTargets(current *route, lease live.Lease, now time.Time) 
 		}
 	}
 
+	isOpening := r.dialParents(current, &location, now)
 	candidates, areHallsDown := r.listSourceCandidates(current, &location, now)
 	if !hasLease {
 		candidates = append(candidates, r.listStandInCandidates(current, &location, now)...)
@@ -79,6 +80,8 @@ func (r *Router) selectTargets(current *route, lease live.Lease, now time.Time) 
 		if !hasLease {
 			r.addSecondFeed(&selected, current, candidates, location.slots, now)
 		}
+	case isOpening:
+		selected.isReachable = true
 	case !hasLease:
 		r.addDirectPulls(&selected, current, &location, now)
 		if len(selected.targets) == 0 {

@@ -35,6 +35,7 @@ type Source struct {
 
 	usedAt        time.Time
 	isRemoved     bool
+	hasConnected  bool
 	suppliesMedia bool        // false for a witness
 	connection    *Connection // nil while disconnected
 
@@ -211,7 +212,7 @@ func (c *Connection) Close() {
 }
 
 func (r *Router) setConnection(source *Source, c *Connection, now time.Time) {
-	source.connection = c
+	source.connection, source.hasConnected = c, true
 	source.updateHealth(now)
 	if c == nil {
 		source.score.RecordDisturbance(now)

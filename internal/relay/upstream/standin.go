@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -85,8 +84,10 @@ func (r *Router) areHoldersSilent(slots []topology.Slot, now time.Time) bool {
 	})
 }
 
-// isSilent is the negation of isHeard, except for a new link that may still be opening.
+// isSilent is the negation of isHeard, except for a new link that is not overdue yet.
 func (s *Source) isSilent() bool {
-	isOpening := s.connection == nil && s.lag < link.StalenessLimit && s.score.GetDisturbanceTime().IsZero()
-	return !s.isHeard() && !isOpening
+	if s.isOpening() {
+		return s.isOverdue()
+	}
+	return !s.isHeard()
 }

@@ -53,8 +53,9 @@ func (r *Router) publishState(now time.Time) {
 			next.unreachableShards |= 1 << shard
 		}
 	}
-	ingestLateCount := 0
-	for _, source := range r.sources {
+	ingestLateCount, parentCount := 0, countIf(r.holdsSlot)
+	for _, source := range r.listJudgedSources() {
+		parentCount += countIf(!source.isOrigin())
 		if source.isHeard() && source.peer.Staleness < link.StalenessLimit {
 			next.isIsolated = false
 		} else {
@@ -64,7 +65,7 @@ func (r *Router) publishState(now time.Time) {
 			ingestLateCount++
 		}
 	}
-	next.isSiteIngestLate = ingestLateCount >= minQueueingCount && 2*ingestLateCount >= len(r.holders)
+	next.isSiteIngestLate = ingestLateCount >= minQueueingCount && 2*ingestLateCount >= min(parentCount, len(r.holders))
 	if r.recovery.isUnsteady {
 		next.conditions |= link.ConditionUnsteady
 	}
