@@ -165,6 +165,7 @@ func (c *Controller) SetLoads(loads *topology.Loads) {
 	defer c.mutex.Unlock()
 	c.setLoads(loads)
 	c.applyHealthHint(&loads.Health)
+	c.updateGatherWeights(loads)
 }
 
 func (c *Controller) setLoads(loads *topology.Loads) {

@@ -82,6 +82,8 @@ type Controller struct {
 	audiences  audienceEstimator
 	leaving    []*ledger.Entry // asked to move within leavingTime
 
+	gatherWeights gatherWeights
+
 	upgradeStep time.Time // see SetUpgradeStep
 }
 
@@ -96,6 +98,7 @@ func NewController(self topology.Node, settings Settings, seed uint64) *Controll
 		site: sitelink.NewShare(sitelink.Config{DeclaredRate: settings.SiteRate, RelayRate: self.EgressRate}),
 		loss: lossDetector{suspects: failedRelays{}, lostRelays: failedRelays{}},
 	}
+	c.gatherWeights = gatherWeights{}
 	c.health.monitor = healthscore.NewMonitor(TickInterval)
 	c.health.avoidedIDs.Store(&IDSet{})
 	return c

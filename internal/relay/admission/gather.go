@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// An edge pulls its own copy of a stream for an audience between these bounds; see getLocalAudienceThreshold. At the
-	// upper one, a copy of three renditions costs the site's link about a sixth of what it delivers.
+	// An edge pulls its own copy of a stream for an audience between these bounds; see getLocalAudienceThreshold.
+	// At the upper one, a copy of three renditions costs the site's link about a sixth of what it delivers.
 	minLocalAudience = 2.5
 	maxLocalAudience = 16
 	// maxGatherEdgeCount edges must hold the region's audience of a gathered stream. A join reaches as many.
@@ -62,7 +62,8 @@ func (c *Controller) selectGatherTarget(n *newcomer) *peer {
 	target, score := c.findGatherTarget(n, func(p *peer) bool {
 		return !p.hasLoad || p.getFree(ledger.PriorityNewcomer) >= n.cost.Rate
 	})
-	if c.ledger.GetFree(ledger.PriorityNewcomer) >= n.cost.Rate && computeGatherScore(n, c.selfHash) > score {
+	fitsHere := c.ledger.GetFree(ledger.PriorityNewcomer) >= n.cost.Rate
+	if fitsHere && c.gatherWeights.computeScore(n.streamHash, &c.self, c.selfHash) > score {
 		return nil
 	}
 	return target
@@ -81,16 +82,11 @@ func (c *Controller) selectNextGatherTarget(n *newcomer) *peer {
 }
 
 // findGatherTarget returns the eligible other edge of this region that has the highest score for n's stream, or nil.
-func (c *Controller) findGatherTarget(n *newcomer, isEligible func(*peer) bool) (target *peer, bestScore uint64) {
+func (c *Controller) findGatherTarget(n *newcomer, isEligible func(*peer) bool) (target *peer, bestScore float64) {
 	for _, p := range c.cluster.regionEdges {
-		if score := computeGatherScore(n, p.hash); score > bestScore && isEligible(p) {
+		if score := c.gatherWeights.computeScore(n.streamHash, p.Node, p.hash); score > bestScore && isEligible(p) {
 			target, bestScore = p, score
 		}
 	}
 	return target, bestScore
-}
-
-// computeGatherScore is a rendezvous hash of the stream's group, so that an edge pulls from the parents of few groups.
-func computeGatherScore(n *newcomer, nodeHash uint64) uint64 {
-	return topology.MixHash(topology.MixHash(n.streamHash%topology.GroupCount) ^ nodeHash)
 }

@@ -45,14 +45,16 @@ func TestFullGatherTargetPassesAllViewersToOneOtherEdge(t *testing.T) {
 			c.tick()
 		}
 		if counts := c.countGatherTargets(t); len(counts) != 1 || counts[fullID] > 0 {
-			t.Errorf("with isHintCurrent %v, viewers went to %v, expected one edge but %s", isHintCurrent, counts, fullID)
+			t.Errorf("with isHintCurrent %v, viewers went to %v, expected one edge but %s",
+				isHintCurrent, counts, fullID)
 		}
 	}
 }
 
 func TestGatheringFollowsTheConcurrentAudience(t *testing.T) {
 	const arrivalInterval = 500 * time.Millisecond
-	for sessionDuration, isGatheringExpected := range map[time.Duration]bool{2 * time.Second: true, time.Minute: false} {
+	cases := map[time.Duration]bool{2 * time.Second: true, time.Minute: false}
+	for sessionDuration, isGatheringExpected := range cases {
 		c := newTestCluster(4, 1)
 		targetID := c.joinSmallStream(t, "edge-0")
 		entryID := map[bool]string{false: "edge-0", true: "edge-1"}[targetID == "edge-0"]
@@ -87,5 +89,26 @@ func TestBurstIsNotGatheredBeyondItsTargetsCapacity(t *testing.T) {
 	}
 	if limit := int(maxGatherEdgeCount * testRate / testRates[1]); redirectCount == 0 || redirectCount > limit {
 		t.Errorf("%d viewers were gathered, expected 1 to %d", redirectCount, limit)
+	}
+}
+
+func TestEdgesAgreeToGatherFewerStreamsAtALoadedEdge(t *testing.T) {
+	const streamCount = 400
+	c := newTestCluster(4, 1)
+	c.relays["edge-0"].Open(c.now, "other", ledger.Cost{Kind: ledger.KindViewer, Rate: testRate / 2})
+	for range 4 * gatherWeightSmoothing / TickInterval {
+		c.tick()
+	}
+	counts := map[string]int{}
+	for index := range streamCount {
+		request := ViewerRequest{Client: Client{Stream: fmt.Sprint("tail-", index)}}
+		first, _ := c.join("edge-0", request)
+		if second, _ := c.join("edge-1", request); second != first {
+			t.Fatalf("edge-0 gathers %s at %s, and edge-1 at %s", request.Stream, first, second)
+		}
+		counts[first]++
+	}
+	if count := counts["edge-0"]; count == 0 || count > streamCount/8 {
+		t.Errorf("the streams went to %v, expected under half of an even share at edge-0, which is half full", counts)
 	}
 }
