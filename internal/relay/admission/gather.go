@@ -11,7 +11,7 @@ const (
 	// An edge pulls its own copy of a stream for an audience between these bounds; see getLocalAudienceThreshold.
 	// At the upper one, a copy of three renditions costs the site's link about a sixth of what it delivers.
 	minLocalAudience = 2.5
-	maxLocalAudience = minLocalAudience
+	maxLocalAudience = 16
 	// maxGatherEdgeCount edges must hold the region's audience of a gathered stream. A join reaches as many.
 	maxGatherEdgeCount = 2
 	// The mean session duration stays within these bounds, and starts at initialSessionDuration.

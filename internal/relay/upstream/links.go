@@ -62,9 +62,6 @@ func (r *Router) keepStandingLinks(now time.Time) {
 			r.acquireOrigins(shard, now)
 		}
 	}
-	for _, edge := range r.regionEdges {
-		r.acquireSource(edge, now)
-	}
 	r.standby = r.acquireSource(r.standbyNode, now)
 }
 

@@ -98,7 +98,7 @@ func (r *Router) reconcileRoute(current *route, now time.Time) {
 		isSecondFeed := t == selected.secondFeed
 		p := current.findPath(t)
 		if p == nil {
-			p = r.openPath(current, t, demand.MayUseReserve && !isSecondFeed && t.source.Node.Tier != topology.TierEdge, now)
+			p = r.openPath(current, t, demand.MayUseReserve && !isSecondFeed, now)
 		}
 		p.isSecondFeed = isSecondFeed
 		p.sendAudience()

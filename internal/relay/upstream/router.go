@@ -64,7 +64,6 @@ type Router struct {
 	holders         []*topology.Node    // sorted by ID
 	standingParents []*topology.Node    // those of holders that are always connected
 	holdsSlot       bool
-	regionEdges     []*topology.Node
 	newerGrants     map[string]topology.Slot // by slot ID; learned from rejections, ahead of the view
 	connected       []*Source                // in order of creation
 	sources         []*Source                // those of connected that supply media
@@ -298,7 +297,6 @@ func (r *Router) SetView(view *topology.View) {
 		r.view, r.origins = view, origins
 		r.holders, r.standingParents = holders, standingParents
 		r.holdsSlot = holderIDs[r.self.ID]
-		r.regionEdges = listRegionEdges(view, &r.self)
 		r.standbyNode = r.selectStandby()
 		r.Table.SetShardTable(view.GetShardTable())
 		r.reconcileAllRoutes(now)

@@ -56,11 +56,6 @@ func (r *Router) selectTargets(current *route, lease live.Lease, now time.Time) 
 		return selected
 	}
 	location := r.locateStream(current)
-	// A regional parent pulls from a central one, and never from a further edge.
-	isRegionalParent := lease.Slot != "" && r.self.Tier == topology.TierEdge
-	if isRegionalParent {
-		lease = live.Lease{}
-	}
 	lease = r.resolveLease(lease, location.slots)
 	hasLease := lease.Slot != ""
 	if hasLease {
@@ -75,9 +70,6 @@ func (r *Router) selectTargets(current *route, lease live.Lease, now time.Time) 
 		candidates = append(candidates, r.listStandInCandidates(current, &location, now)...)
 	}
 	deferPenalizedCandidates(current, candidates, now)
-	if regional, isFound := r.findRegionalParent(current, &location, now); isFound && !isRegionalParent && !hasLease {
-		candidates = slices.Insert(candidates, 0, regional)
-	}
 	// If both halls seem to be down, a handoff would not help.
 	selected.isReachable = areHallsDown || len(candidates) > 0
 	switch {
