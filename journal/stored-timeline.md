@@ -36,7 +36,8 @@ The handling of a diverged window also stays. A cut-off relay lists filler that 
 | The upper half of the indexes | A hall of 0001eadc would list them as segments |
 | **A stream of their own, `STREAM/timeline`** | Repair, retention and the index work unchanged, also in 0001eadc. The floor of a sequence is its entry |
 
-An entry every 60 segments bounds what retention can take from a long epoch. Dates rise with sequences within a show, so a search by time is a binary search of entries, and then of at most 60 headers.
+An entry every 60 segments bounds what retention can take from a long epoch. Dates rise with sequences within a show, so replay by time is a binary search.
+The hall searches the segments, not the entries: that also serves epochs without entries, and its index skips holes, which a relay would have to scan.
 
 ## Time
 

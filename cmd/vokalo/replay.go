@@ -25,7 +25,7 @@ import (
 
 func newReplayCommand() *cobra.Command {
 	var relays []string
-	var token, rendition, outputPath string
+	var token, rendition, outputPath, start, end string
 	var show, epoch, first, last uint32
 	var isPlaylist, isJSON bool
 	command := &cobra.Command{
@@ -62,6 +62,10 @@ func newReplayCommand() *cobra.Command {
 				if command.Flags().Changed("last") {
 					query.Set("last", fmt.Sprint(last))
 				}
+				if start+end != "" {
+					query.Set("start", start)
+					query.Set("end", end)
+				}
 			}
 			open := func() (*http.Response, error) {
 				return openReplay(command.Context(), httpClient, relays, path+"?"+query.Encode(), token)
@@ -97,6 +101,8 @@ func newReplayCommand() *cobra.Command {
 	flags.Uint32Var(&epoch, "epoch", 0, "the one epoch to save, or the newest to list")
 	flags.Uint32Var(&first, "first", 0, "index of the first segment")
 	flags.Uint32Var(&last, "last", 0, "index of the last segment (default: the last stored)")
+	flags.StringVar(&start, "start", "", "save from this time of the show, such as 2027-01-08T06:50:30Z")
+	flags.StringVar(&end, "end", "", "save up to this time of the show")
 	flags.StringVar(&rendition, "rendition", "", "name of the rendition (default: the highest)")
 	flags.BoolVar(&isJSON, "json", false, "print the list as JSON")
 	addAuthorityFlag(command)

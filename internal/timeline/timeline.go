@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// MaxEntryCount bounds a Timeline.
+	// MaxEntryCount is how many of the latest entries Timeline.Merge keeps.
 	MaxEntryCount = 16
 	// MaxDiscontinuityStep is the most by which a playlist can raise its discontinuity number at one segment.
 	MaxDiscontinuityStep = 256
@@ -54,7 +54,7 @@ func compareEntries(a, b Entry) int {
 	)
 }
 
-// Timeline is the latest entries of a stream, by ascending FirstSequence. It is never modified.
+// Timeline is consecutive entries of a stream, by ascending FirstSequence. It is never modified.
 type Timeline []Entry
 
 // Merge returns t with entries, and those of them that were new. The result does not depend on the order of merges.

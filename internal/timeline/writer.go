@@ -9,7 +9,7 @@ import (
 
 const (
 	// checkpointInterval segments after an entry, the next is written anyway. That bounds what retention takes from a
-	// long epoch, and lets a search by time find a segment among as many.
+	// long epoch, and what a lost entry misplaces.
 	checkpointInterval = 60
 	// MaxInterruption is the longest for which a show stays open. No playlist continues after it.
 	MaxInterruption = time.Hour

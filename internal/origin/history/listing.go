@@ -32,6 +32,11 @@ func (s *session) listBroadcasts(request listRequest) (Listing, error) {
 		if err != nil {
 			return listing, err
 		}
+		key, isFound, err := FindTimelineKey(s.Store, request.Stream, segment.NewSequence(epoch, MaxSegmentIndex))
+		if err != nil {
+			return listing, err
+		}
+		info.HasTimeline = isFound && segment.Sequence(key.Sequence).Epoch() == epoch
 		s.Pacer.Charge(time.Now(), s.class, entrySize*info.SegmentCount)
 		if info.SegmentCount > 0 {
 			listing.Broadcasts = append(listing.Broadcasts, info)

@@ -22,6 +22,8 @@ const (
 	typeGetCheckpoint  wire.Type = 69 // empty; answered by JSON in typePart frames
 	typeGetExpired     wire.Type = 70 // empty; answered by typeRanges
 	typeGetRecent      wire.Type = 71 // a store.StreamID; answered by typeRanges
+	typeFindDate       wire.Type = 72 // JSON datesRequest; answered by typeJSON
+	typeListTimeline   wire.Type = 73 // JSON datesRequest; answered by wire.TypeTimeline
 
 	typeDone        wire.Type = 80
 	typeError       wire.Type = 81 // the message
@@ -94,6 +96,8 @@ type BroadcastInfo struct {
 	LastIndex    uint32 `json:"last_index"`
 	// StartTime is the capture time of segment FirstIndex, or zero if that is unreadable or after segment.MaxCaptureTime.
 	StartTime time.Time `json:"start_time"`
+	// HasTimeline is true if the hall has a timeline entry of the epoch.
+	HasTimeline bool `json:"timeline,omitempty"`
 }
 
 // MaxListedBroadcasts bounds Listing.Broadcasts.

@@ -3,6 +3,7 @@ package history
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
@@ -69,7 +70,8 @@ func (s *Server) Serve(conn *link.Conn, class Class) {
 }
 
 func (s *session) handleRequest(frame wire.Frame) error {
-	readsRecordings := frame.Type == typeRead || frame.Type == typeListBroadcasts
+	recordingTypes := []wire.Type{typeRead, typeListBroadcasts, typeFindDate, typeListTimeline}
+	readsRecordings := slices.Contains(recordingTypes, frame.Type)
 	if s.needsToken() && !readsRecordings {
 		return fmt.Errorf("a relay may not send a history request of type %d", frame.Type)
 	}
@@ -101,6 +103,8 @@ func (s *session) handleRequest(frame wire.Frame) error {
 		listing, err := s.listBroadcasts(request)
 		s.conn.SendWithPayload(wire.AppendJSONFrame(nil, typeJSON, listing), nil)
 		return err
+	case typeFindDate, typeListTimeline:
+		return s.handleDatesRequest(frame)
 	case typeGetStatus:
 		s.conn.SendWithPayload(wire.AppendJSONFrame(nil, typeJSON, s.GetStatus()), nil)
 		return nil

@@ -31,6 +31,8 @@ type archive struct {
 	reads  *readLimiter
 
 	payloadSize int // of the last payload that was read, or 0
+	// timelineEpochs are those that a hall has listed with history.BroadcastInfo.HasTimeline.
+	timelineEpochs map[uint32]bool
 }
 
 // listShardBroadcasts returns the union of the halls' newest broadcasts up to highestEpoch (0 for no limit), newest first.
@@ -59,6 +61,9 @@ func (a *archive) listShardBroadcasts(ctx context.Context, halls []hall, highest
 		}
 		for _, info := range next.Broadcasts {
 			byEpoch[info.Broadcast.Epoch] = mergeInfo(info, byEpoch[info.Broadcast.Epoch])
+			if info.HasTimeline {
+				a.timelineEpochs[info.Broadcast.Epoch] = true
+			}
 		}
 		// Two halls that are both repairing still have every acknowledged segment between them.
 		if answerCount++; answerCount == 2 || next.CaughtUp && !next.MayLackRecords {
@@ -81,6 +86,7 @@ func mergeInfo(info, other history.BroadcastInfo) history.BroadcastInfo {
 	if len(info.Broadcast.Renditions) == 0 {
 		info.Broadcast, info.Show = other.Broadcast, other.Show
 	}
+	info.HasTimeline = info.HasTimeline || other.HasTimeline
 	info.LastIndex, info.SegmentCount, info.Ended = max(info.LastIndex, other.LastIndex), max(info.SegmentCount, other.SegmentCount), info.Ended || other.Ended
 	return info
 }
@@ -97,7 +103,8 @@ func (a *archive) readBatch(ctx context.Context, first, last segment.Sequence, r
 	for _, h := range slices.Clone(shard.halls) {
 		results, err := h.readSegments(ctx, a.stream, first, last, renditions)
 		if err != nil {
-			failure, shard.halls = err, append(slices.DeleteFunc(shard.halls, func(other hall) bool { return other == h }), h)
+			failure = err
+			shard.demoteHall(h)
 			continue
 		}
 		for _, result := range results {

@@ -19,6 +19,7 @@ import (
 
 // observedHall counts the payloads that it delivers. A test can replace its contents between or during requests.
 type observedHall struct {
+	hall                       // nil: it is not asked about dates
 	current                    atomic.Pointer[hall]
 	payloadCount, payloadBytes atomic.Int64
 	afterRead                  func()

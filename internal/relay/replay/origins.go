@@ -11,6 +11,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/origin/history"
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/timeline"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -28,6 +29,10 @@ const (
 type hall interface {
 	readSegments(ctx context.Context, stream string, first, last segment.Sequence, renditions history.Renditions) ([]history.Result, error)
 	listBroadcasts(ctx context.Context, stream string, highestEpoch uint32) (history.Listing, error)
+	findDate(
+		ctx context.Context, stream string, first, last segment.Sequence, date time.Time,
+	) (history.DatedSegment, error)
+	listTimeline(ctx context.Context, stream string, first, last segment.Sequence) ([]timeline.Entry, error)
 }
 
 // originPool finds a stream's origins, and keeps the connections to them.
@@ -134,6 +139,26 @@ func (o *origin) listBroadcasts(ctx context.Context, stream string, highestEpoch
 		return err
 	})
 	return listing, err
+}
+
+func (o *origin) findDate(
+	ctx context.Context, stream string, first, last segment.Sequence, date time.Time,
+) (found history.DatedSegment, err error) {
+	err = o.call(ctx, func(ctx context.Context, client *history.Client) (err error) {
+		found, err = client.FindDate(ctx, stream, first, last, date)
+		return err
+	})
+	return found, err
+}
+
+func (o *origin) listTimeline(
+	ctx context.Context, stream string, first, last segment.Sequence,
+) (entries []timeline.Entry, err error) {
+	err = o.call(ctx, func(ctx context.Context, client *history.Client) (err error) {
+		entries, err = client.ListTimeline(ctx, stream, first, last)
+		return err
+	})
+	return entries, err
 }
 
 // arePeers reports whether view has originID and peerID as the two halls of one shard.

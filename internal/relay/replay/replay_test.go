@@ -62,6 +62,7 @@ func packageSamples(t testing.TB, samples []media.Sample) (sets []segment.Set) {
 
 // memoryHall has sets, except those in missing, for which it answers absence.
 type memoryHall struct {
+	hall    // nil: it is not asked about dates
 	sets    []segment.Set
 	missing []uint32
 	absence history.Availability

@@ -121,6 +121,10 @@ func servePlaylist(e *exchange) error {
 	for _, epoch := range show[1:] {
 		ranges, discontinuous[epoch.first.Epoch()] = append(ranges, epoch.selection), !epoch.isContinuation
 	}
+	entries, err := e.archive.readTimeline(e.Context(), ranges)
+	if err != nil {
+		return err
+	}
 	query := "?token=" + url.QueryEscape(auth.GetRequestToken(e.Request))
 	buffer := []byte(playlist.Header + "#EXT-X-PLAYLIST-TYPE:VOD\n")
 	var previous segment.Sequence
@@ -135,7 +139,8 @@ func servePlaylist(e *exchange) error {
 			buffer = fmt.Appendf(buffer, "#EXT-X-MAP:URI=\"%s%d%s%s\"\n", base, index, initSuffix, query)
 		}
 		previous = stored.Sequence
-		buffer = fmt.Appendf(playlist.AppendSegmentTags(buffer, stored.CaptureTime, stored.Duration), "%s%d%s%s\n", base, index, segmentSuffix, query)
+		buffer = playlist.AppendSegmentTags(buffer, getDate(entries[stored.Sequence.Epoch()], stored), stored.Duration)
+		buffer = fmt.Appendf(buffer, "%s%d%s%s\n", base, index, segmentSuffix, query)
 		return nil
 	})
 	if err != nil {

@@ -67,7 +67,11 @@ func (e *exchange) resolveSelection(maxSegmentCount uint32) (selection, error) {
 	if err != nil {
 		return selection{}, err
 	}
-	return selectRange(info, e.URL.Query(), maxSegmentCount)
+	trimmed, err := e.trimToDates([]history.BroadcastInfo{*info})
+	if err != nil {
+		return selection{}, err
+	}
+	return selectRange(&trimmed[0], e.URL.Query(), maxSegmentCount)
 }
 
 func (e *exchange) resolveBroadcast(name string) (*history.BroadcastInfo, error) {

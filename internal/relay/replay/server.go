@@ -107,7 +107,10 @@ func (s *Server) newHandler(slots chan struct{}, serve func(*exchange) error) ht
 		if err == nil {
 			defer func() { <-slots }()
 			r = r.WithContext(history.WithReplayToken(r.Context(), auth.GetRequestToken(r)))
-			err = serve(&exchange{Request: r, archive: &archive{stream: stream, shards: s.listShards(stream), reads: s.reads}, output: output, publicURL: s.PublicURL})
+			stored := &archive{
+				stream: stream, shards: s.listShards(stream), reads: s.reads, timelineEpochs: map[uint32]bool{},
+			}
+			err = serve(&exchange{Request: r, archive: stored, output: output, publicURL: s.PublicURL})
 		}
 		var refusal *wire.Refusal
 		switch {

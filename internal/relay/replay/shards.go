@@ -15,6 +15,11 @@ type storedShard struct {
 	halls      []hall // in order of preference
 }
 
+// demoteHall makes a hall that has failed the last to be asked.
+func (s *storedShard) demoteHall(failed hall) {
+	s.halls = append(slices.DeleteFunc(s.halls, func(other hall) bool { return other == failed }), failed)
+}
+
 // findShard returns the shard of epoch. a.shards must not be empty.
 func (a *archive) findShard(epoch uint32) *storedShard {
 	index := len(a.shards) - 1

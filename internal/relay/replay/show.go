@@ -36,7 +36,7 @@ type showEpoch struct {
 // resolveShow returns what the request selects, oldest first: a whole show if it names neither an epoch nor a range, and otherwise one range.
 func (e *exchange) resolveShow(maxSegmentCount uint32) ([]showEpoch, error) {
 	query := e.URL.Query()
-	name, hasRange := e.PathValue("epoch"), query.Get("first") != "" && query.Get("first") != "0" || query.Get("last") != ""
+	name, hasRange := e.PathValue("epoch"), hasIndexRange(query)
 	idText, isShow := strings.CutPrefix(name, ShowPrefix)
 	if !isShow && (name != LatestEpoch || hasRange) {
 		r, err := e.resolveSelection(maxSegmentCount)
@@ -58,6 +58,9 @@ func (e *exchange) resolveShow(maxSegmentCount uint32) ([]showEpoch, error) {
 	if len(broadcasts) > 0 && broadcasts[0].Show != 0 {
 		e.output.response.Header().Set(ShowHeader, fmt.Sprint(broadcasts[0].Show))
 	}
+	if broadcasts, err = e.trimToDates(broadcasts); err != nil {
+		return nil, err
+	}
 	// Renditions are named by picture size, so an epoch without the requested name gives the one at the same index.
 	renditionIndex := math.MaxInt
 	if name := query.Get("rendition"); name != "" {
@@ -78,7 +81,8 @@ func (e *exchange) resolveShow(maxSegmentCount uint32) ([]showEpoch, error) {
 			return nil, err
 		}
 		if segmentCount += uint32(r.last-r.first) + 1; segmentCount > maxSegmentCount {
-			return nil, newRefusal(wire.CodeBadRequest, "the show's %d epochs have more than the limit of %d segments for one request: name an epoch", len(broadcasts), maxSegmentCount)
+			const format = "the show's %d epochs exceed the limit of %d segments: name an epoch, or set start and end"
+			return nil, newRefusal(wire.CodeBadRequest, format, len(broadcasts), maxSegmentCount)
 		}
 		next := showEpoch{selection: r}
 		if len(show) > 0 {

@@ -1,0 +1,147 @@
+package replay
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/url"
+	"slices"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/origin/history"
+	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/timeline"
+	"github.com/vokalo-live/vokalo/internal/topology"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+// dateRange is the parameters start and end, which are dates of the show's playlists. A zero one sets no limit.
+type dateRange struct{ start, end time.Time }
+
+func parseDateRange(query url.Values) (dates dateRange, err error) {
+	parseDate := func(name string) (date time.Time) {
+		text := query.Get(name)
+		if text == "" || err != nil {
+			return date
+		}
+		if date, err = time.Parse(time.RFC3339, text); err != nil || date.Unix() < 0 {
+			const format = "%s is %.60q, expected a time from 1970 such as 2027-01-08T06:50:30.5Z, with %%2B for a +"
+			err = newRefusal(wire.CodeBadRequest, format, name, text)
+		}
+		return date
+	}
+	dates = dateRange{parseDate("start"), parseDate("end")}
+	switch {
+	case err != nil || dates == dateRange{}:
+	case hasIndexRange(query):
+		err = newRefusal(wire.CodeBadRequest, "start and end cannot be combined with first and last")
+	case !dates.end.IsZero() && !dates.end.After(dates.start):
+		err = newRefusal(wire.CodeBadRequest, "end is %s, which is not after start", query.Get("end"))
+	}
+	return dates, err
+}
+
+func hasIndexRange(query url.Values) bool {
+	return query.Get("first") != "" && query.Get("first") != "0" || query.Get("last") != ""
+}
+
+// trimToDates narrows broadcasts to the segments that overlap the request's dates, and leaves out those with none.
+func (e *exchange) trimToDates(broadcasts []history.BroadcastInfo) (trimmed []history.BroadcastInfo, err error) {
+	dates, err := parseDateRange(e.URL.Query())
+	if err != nil || dates == (dateRange{}) {
+		return broadcasts, err
+	}
+	for _, info := range broadcasts {
+		isOverlapping, err := e.archive.trimBroadcast(e.Context(), &info, dates)
+		if err != nil {
+			return nil, err
+		} else if isOverlapping {
+			trimmed = append(trimmed, info)
+		}
+	}
+	if len(trimmed) == 0 {
+		const format = "no stored segment lies between start and end; the recording begins at %s"
+		return nil, newRefusal(wire.CodeNotFound, format, broadcasts[0].StartTime.UTC().Format(time.RFC3339))
+	}
+	return trimmed, nil
+}
+
+func (a *archive) trimBroadcast(
+	ctx context.Context, info *history.BroadcastInfo, dates dateRange,
+) (isOverlapping bool, err error) {
+	if !dates.end.IsZero() {
+		last, err := a.findDate(ctx, info, dates.end.Add(-time.Microsecond))
+		if err != nil || last.Sequence == 0 {
+			return false, err
+		}
+		info.LastIndex = last.Sequence.Index()
+	}
+	if !dates.start.IsZero() {
+		first, err := a.findDate(ctx, info, dates.start)
+		if err != nil || first.Sequence == 0 {
+			return true, err
+		}
+		if info.FirstIndex = first.Sequence.Index(); first.Remaining <= 0 {
+			info.FirstIndex++
+		}
+	}
+	return info.FirstIndex <= info.LastIndex, nil
+}
+
+// findDate returns the later of the halls' results of history.Client.FindDate.
+func (a *archive) findDate(
+	ctx context.Context, info *history.BroadcastInfo, date time.Time,
+) (found history.DatedSegment, err error) {
+	epoch := info.Broadcast.Epoch
+	first, last := segment.NewSequence(epoch, info.FirstIndex), segment.NewSequence(epoch, info.LastIndex)
+	shard, failure, answerCount := a.findShard(epoch), errNoHall, 0
+	for _, h := range slices.Clone(shard.halls) {
+		answer, err := h.findDate(ctx, a.stream, first, last, date)
+		if err != nil {
+			failure = err
+			shard.demoteHall(h)
+			continue
+		}
+		if answer.Sequence > found.Sequence {
+			found = answer
+		}
+		if answerCount++; answer.IsComplete || answerCount == len(topology.Halls) {
+			return found, nil
+		}
+	}
+	return found, fmt.Errorf("epoch %d of stream %q cannot be searched: %w", epoch, a.stream, failure)
+}
+
+// readTimeline returns by epoch the entries of ranges, which ascend. Epochs of earlier releases have none.
+func (a *archive) readTimeline(ctx context.Context, ranges []selection) (map[uint32]timeline.Timeline, error) {
+	spans := map[uint32]selection{}
+	for _, r := range ranges {
+		if epoch := r.first.Epoch(); a.timelineEpochs[epoch] {
+			spans[epoch] = selection{first: cmp.Or(spans[epoch].first, r.first), last: r.last}
+		}
+	}
+	byEpoch := map[uint32]timeline.Timeline{}
+	for epoch, r := range spans {
+		var err error
+		shard := a.findShard(epoch)
+		for _, h := range slices.Clone(shard.halls) {
+			if byEpoch[epoch], err = h.listTimeline(ctx, a.stream, r.first, r.last); err != nil {
+				shard.demoteHall(h)
+			} else if len(byEpoch[epoch]) > 0 {
+				break
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return byEpoch, nil
+}
+
+// getDate returns the date of stored in a playlist.
+func getDate(entries timeline.Timeline, stored *segment.Segment) time.Time {
+	if entry := entries.FindEntry(stored.Sequence); entry != nil {
+		return stored.CaptureTime.Add(entry.DateShift)
+	}
+	return stored.CaptureTime
+}
