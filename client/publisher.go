@@ -88,6 +88,7 @@ func newPublisher(ctx context.Context, options PublisherOptions) (*Publisher, pu
 	return p, publishing.Config{
 		Entries: options.Entries, Discovered: p.discoverer.getDiscovered, Seed: rand.Uint64(),
 		ResendBuffer: options.ResendBuffer, AckTimeout: options.AckTimeout, HasInputEnded: options.HasInputEnded,
+		StoresAfterTakeover: options.StoresAfterTakeover,
 		Request: wire.IngestRequest{
 			Stream: options.Stream, Token: options.Token, Pinned: options.Pinned, PreviousGrant: options.PreviousGrant,
 			Ladder:    wire.LadderTerms{AcceptLower: options.AcceptLower, Continues: options.Continues},
@@ -162,7 +163,7 @@ func (p *Publisher) stopLocked(err error) {
 	}
 }
 
-// Epoch returns the high half of the next chunk's Sequence. It changes only with the renditions.
+// Epoch returns the high half of the next chunk's Sequence. It changes only at SwitchLadder, and at an upgrade.
 func (p *Publisher) Epoch() uint32 {
 	sequence, _ := p.GetPosition()
 	return sequence.Epoch()
@@ -229,7 +230,7 @@ func (p *Publisher) RestartTimeline(captureTime time.Time) error {
 func (p *Publisher) extendTimeline(extend func(now time.Duration) error) (err error) {
 	p.callQuietly(func(now time.Duration) {
 		switch {
-		case p.err != nil:
+		case p.err != nil && !p.machine.GetStatus(now).IsStoring:
 			err = p.err
 		case p.isClosing:
 			err = ErrPublisherClosed

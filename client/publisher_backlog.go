@@ -32,15 +32,3 @@ func NewBackfill(options PublisherOptions, backlog Backlog) (*Publisher, error) 
 	p.machine = publishing.NewBackfill(config, backlog, publisherDriver{p}, publisherObserver{p})
 	return p, nil
 }
-
-// ExtendEpoch follows Suspend or ErrSuperseded. It returns a publisher as NewBackfill does, whose Write continues the
-// latest epoch after its last chunk. Each further segment may exceed the declared bitrates by 2 s of data.
-func (p *Publisher) ExtendEpoch() (*Publisher, error) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	extension, err := NewBackfill(p.options, p.machine.DescribeBacklog())
-	if err == nil {
-		extension.machine.ContinueTimeline(p.machine)
-	}
-	return extension, err
-}

@@ -41,6 +41,9 @@ type PublisherOptions struct {
 	// HasInputEnded, if set, reports whether the caller has only a backlog left. If so, the opening fails with ErrSuperseded
 	// instead of superseding a broadcast that began after it. It must not block.
 	HasInputEnded func() bool
+	// StoresAfterTakeover lets Write and SwitchLadder go on after ErrSuperseded, for media that was captured before it.
+	// That is stored and never shown. Close or Suspend must follow.
+	StoresAfterTakeover bool
 	// ResendBuffer is how much unacknowledged media is kept, whatever its age. 0 means DefaultResendBuffer.
 	ResendBuffer time.Duration
 	// AckTimeout ends the wait for the last acknowledgements once no segment has been stored for this long. 0 means DefaultAckTimeout.

@@ -9,8 +9,8 @@ import (
 const (
 	// burstDuration is wire.IngestBurst.
 	burstDuration = 2 * time.Second
-	// MaxBurstCount bursts, and the encoder's own, stay within what the origins show.
-	MaxBurstCount = 2
+	// maxBurstCount bursts, and the encoder's own, stay within what the origins show.
+	maxBurstCount = 2
 	// videoShare of the bitrate is taken to be free while video has stopped.
 	videoShare = 0.75
 )
@@ -37,7 +37,7 @@ func (p *Packager) chargeChunk(chunk *Chunk) {
 		t, burstSize := tracks[0], p.getBurstSize(tracks[0])
 		excessSize := t.excessSize + float64(len(chunk.Parts[index])) - burstSize*chunk.Duration.Seconds()/burstDuration.Seconds()
 		if t.excessSize = max(excessSize, 0); burstSize > 0 { // an encoder that exceeds its bitrate gets a higher one
-			t.excessSize = min(t.excessSize, (MaxBurstCount+1)*burstSize)
+			t.excessSize = min(t.excessSize, (maxBurstCount+1)*burstSize)
 		} else {
 			t.excessSize = 0
 		}

@@ -30,7 +30,18 @@ type Chunk struct {
 	context *chunkContext // nil unless Packager.OnPicture is set
 }
 
-// Packager turns one encoder connection's samples into chunks. Its output depends only on the samples, GetBurstSize and GetBurstCount.
+// GetEndTime returns the decode time at which c ends.
+func (c *Chunk) GetEndTime() time.Duration { return c.StartTime + c.Duration }
+
+// GetSize returns the bytes of all parts.
+func (c *Chunk) GetSize() (size int) {
+	for _, part := range c.Parts {
+		size += len(part)
+	}
+	return size
+}
+
+// Packager turns one encoder connection's samples into chunks. Its output depends only on the samples and GetBurstSize.
 // It uses every video track and the first audio track. Every rendition has video and audio: black frames
 // stand in for video that has not started, its last keyframe for video that has stopped, and silence for any audio that is missing.
 type Packager struct {
@@ -43,9 +54,6 @@ type Packager struct {
 	// GetBurstSize, if set, returns the bytes that one chunk may have in the rendition at an index of the latest Layout.
 	// That is burstDuration of its bitrate, or 0 if that is unknown. It bounds the pictures that are repeated.
 	GetBurstSize func(renditionIndex int) int
-	// GetBurstCount must be set with GetBurstSize. It returns by how many bursts, up to MaxBurstCount, a group of
-	// pictures that is sent again may put a rendition ahead of its bitrate.
-	GetBurstCount func() int
 
 	timeline timeline
 	tracks   []*track // audio, then videos

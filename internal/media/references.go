@@ -64,12 +64,12 @@ func (g *pictureGroup) mayLackWholeGroups(returning *Sample, frameInterval time.
 }
 
 // restoreReferences makes returning decodable, which continues the group of pictures that a freeze has interrupted.
-// It queues that group again, minFrameInterval apart, unless it exceeds GetBurstCount.
+// It queues that group again, minFrameInterval apart, unless it exceeds maxBurstCount.
 func (p *Packager) restoreReferences(t *track, returning *Sample) {
 	pictures := t.group.pictures
 	if len(pictures) == 0 || p.findRenditionIndex(t) < 0 || t.group.mayLackWholeGroups(returning, t.clock.interval) {
 		return
-	} else if p.GetBurstSize != nil && t.sumExcessSize()+float64(t.group.size) > float64(p.GetBurstCount())*p.getBurstSize(t) {
+	} else if p.GetBurstSize != nil && t.sumExcessSize()+float64(t.group.size) > maxBurstCount*p.getBurstSize(t) {
 		return
 	}
 	presentationTimes := make([]time.Duration, len(pictures))

@@ -42,8 +42,7 @@ func (r *relay) serveEncoders(ctx context.Context, node config.Node, mux *http.S
 			}
 			return r.admitEncoder(stream)
 		},
-		IsDirectoryReachable: func() bool { return r.directory.HasRecentAnswer(time.Now()) },
-		StopWindow:           settings.StopWindow, Logger: r.logger, Metrics: metrics, Ladders: r.ladders,
+		StopWindow: settings.StopWindow, Logger: r.logger, Metrics: metrics, Ladders: r.ladders,
 	}
 	r.encoders = adapter
 	adapter.StartSpool(ctx, filepath.Join(node.DataDirectory, spoolDirectoryName), func(stream string) func() {

@@ -1,6 +1,7 @@
 package publishing
 
 import (
+	"net"
 	"slices"
 	"time"
 
@@ -19,8 +20,18 @@ const (
 	maxBackfillCount = 16
 )
 
-// startBackfill restarts a stopped machine that has been accepted before.
+// setClosedConnection gives a machine that has never been accepted a connection to resume from.
+func (m *Machine) setClosedConnection(relays []string, ticket string) {
+	m.current = &Connection{machine: m, isClosed: true, failure: net.ErrClosed}
+	m.current.Relay, m.current.session = relays[0], wire.IngestSession{Ticket: ticket, Fallbacks: relays[1:]}
+}
+
+// startBackfill restarts a stopped machine for which canBackfill holds.
 func (m *Machine) startBackfill(now time.Duration) {
+	if !m.isAccepted() {
+		m.setClosedConnection(m.inheritedRelays, "")
+		m.progressAt = now
+	}
 	m.config.Request.IsBackfill, m.isEnding, m.isHeld = true, false, false
 	m.buffer.segments = m.buffer.segments[:m.CountUnacked()]
 	m.buffer.skipCompleteThrough(race.Never)
@@ -32,10 +43,7 @@ func (m *Machine) startBackfill(now time.Duration) {
 // retireEpoch stops e, and makes it a backfill if it has segments that the cluster may still take.
 func (s *Show) retireEpoch(now time.Duration, e *epoch) {
 	e.Stop()
-	if incomplete := e.buffer.segments[e.CountUnacked():]; len(incomplete) > 0 {
-		e.incompleteChunks = incomplete[0].chunks
-	}
-	if e.CountUnacked() == 0 || e.current == nil || e.refusal != nil && e.refusal.Code != wire.CodeSuperseded {
+	if e.CountUnacked() == 0 || !e.canBackfill() || (e.refusal != nil && !e.isSuperseded()) {
 		s.discardEpoch(e)
 		return
 	}

@@ -11,18 +11,17 @@ import (
 
 func TestBackfillCompletesTheSegmentThatATakeoverInterrupted(t *testing.T) {
 	m := newAttachedModel(t)
+	m.config.StoresAfterTakeover = true
 	m.writeShortChunk(false)
 	m.HandleFrame(m.now, m.open[0], wire.Frame{Type: wire.TypeIngestError, Body: []byte(`{"code":"superseded"}`)})
-	superseded := m.Show
-	m.Show = NewBackfill(superseded.config, superseded.DescribeBacklog(), m, m)
-	m.ContinueTimeline(superseded)
 	m.writeShortChunk(true)
+	m.Suspend(m.now)
 	whole := newAttachedModel(t)
 	whole.writeShortChunk(false)
 	whole.writeShortChunk(true)
 	expected := whole.current.buffer.segments[0].chunks
 	actual := m.current.buffer.segments
-	if !superseded.IsDone() || len(actual) != 1 || !actual[0].isComplete ||
+	if len(m.backfills) != 1 || len(actual) != 1 || !actual[0].isComplete ||
 		!slices.EqualFunc(actual[0].chunks, expected, func(a, b bufferedChunk) bool { return slices.Equal(a.encoded, b.encoded) }) {
 		t.Errorf("the backfill has %+v, expected one segment of the chunks %+v", actual, expected)
 	}

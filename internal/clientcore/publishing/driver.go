@@ -24,6 +24,8 @@ const (
 var (
 	ErrGatewaySilent = errors.New("the gateway sent no status within the progress timeout")
 	ErrGatewaySlow   = errors.New("the gateway did not confirm a chunk within the progress timeout")
+	// ErrNextEpochWaits is reported only by a Show.
+	ErrNextEpochWaits = errors.New("the epoch is complete, and the next one is not admitted yet")
 )
 
 // Connection is one HTTP request, and the attachment that it may be upgraded to.

@@ -20,7 +20,7 @@ type ShowObserver interface {
 	// OnFinish reports that the show has left the air. Only OnAck and OnLoss follow, until Show.IsDone.
 	OnFinish(relay string, refusal *wire.Refusal)
 
-	// OnLadderReady reports that the cluster has reserved the ladder of PrepareLadder.
+	// OnLadderReady reports that the cluster has reserved the ladder of RequestLadder.
 	OnLadderReady()
 	// OnLadderLost reports that the cluster has refused or ended that reservation for good.
 	OnLadderLost(refusal *wire.Refusal)
@@ -37,11 +37,25 @@ type epoch struct {
 	isRefused     bool
 	refusingRelay string
 	refusal       *wire.Refusal // of OnFinish
+	wasQueued     bool
 
-	incompleteChunks []bufferedChunk // of the segment during which it left the air
+	// ladder has the renditions that Write takes once the show has switched to it. It may send only the lowest.
+	ladder []segment.Rendition
+	// awaitsAnnouncement: the show has switched to it, and OnLadderChange is still to come.
+	awaitsAnnouncement bool
 }
 
 func (e *epoch) getRenditions() []segment.Rendition { return e.config.Request.Broadcast.Renditions }
+
+func (e *epoch) isSuperseded() bool { return e.refusal != nil && e.refusal.Code == wire.CodeSuperseded }
+
+// announce reports, once, that e has replaced the previous epoch.
+func (e *epoch) announce(relay string) {
+	if e.awaitsAnnouncement {
+		e.awaitsAnnouncement = false
+		e.show.observer.OnLadderChange(relay, e.GetEpoch(), e.getRenditions())
+	}
+}
 
 func (e *epoch) isOnAir() bool {
 	return e == e.show.previous || e == e.show.current && e.show.previous == nil && e.show.phase != phaseOffAir
@@ -61,6 +75,7 @@ func (e *epoch) getHandoverTimeout() time.Duration {
 func (e *epoch) OnConnect(relay, cause string) {
 	if e.isOnAir() {
 		e.show.observer.OnConnect(relay, cause)
+		e.announce(relay)
 	} else if e == e.show.next && cause == CauseOpen && !e.show.isUpgrade {
 		e.show.observer.OnLadderReady()
 	}
@@ -74,6 +89,7 @@ func (e *epoch) OnDisconnect(relay string, cause error) {
 
 func (e *epoch) OnWait(delay time.Duration, outcome race.Outcome) {
 	isQueued := outcome.Refusal != nil && outcome.Refusal.Code == wire.CodeQueued
+	e.wasQueued = e.wasQueued || isQueued
 	switch {
 	case e.state == stateOpening && (isQueued && e.config.Request.Ladder.AcceptLower || e == e.show.next && e.show.isUpgrade):
 		e.isRefused, e.refusingRelay = true, outcome.Relay

@@ -10,6 +10,10 @@ import (
 // Config.AckTimeout, within these bounds. maxEndTimeout allows for a resume.
 const endTimeout, maxEndTimeout = 500 * time.Millisecond, 5 * time.Second
 
+// queuedEndTimeout is how long the end waits for an epoch that is queued. That epoch is then only stored, and the show
+// ends by its timeout.
+const queuedEndTimeout = 10 * time.Second
+
 // showPhase only rises.
 type showPhase uint8
 
@@ -34,6 +38,11 @@ func (s *Show) startLeaving(now time.Duration, phase showPhase) {
 		s.phase, s.leftAt = phase, now
 		s.applyTransitions(now)
 	}
+	if s.isStoring {
+		s.CancelLadder()
+		s.isStoring, s.leftAt = false, now
+		s.retireEpoch(now, s.current)
+	}
 }
 
 // CancelAckWait follows End or Suspend, and gives up the unacknowledged segments. An end record is still sent.
@@ -43,7 +52,7 @@ func (s *Show) CancelAckWait(now time.Duration) {
 }
 
 // IsDone reports whether the show is off the air, and every segment is acknowledged or lost. No event follows.
-func (s *Show) IsDone() bool { return s.phase == phaseOffAir && len(s.backfills) == 0 }
+func (s *Show) IsDone() bool { return s.phase == phaseOffAir && !s.isStoring && len(s.backfills) == 0 }
 
 // getPhaseDeadline returns when to call advancePhase, or race.Never.
 func (s *Show) getPhaseDeadline() time.Duration {
@@ -56,10 +65,14 @@ func (s *Show) getPhaseDeadline() time.Duration {
 		return s.endedAt + min(max(s.config.AckTimeout, endTimeout), maxEndTimeout)
 	case s.phase == phaseEnded:
 		return max(s.endedAt+endTimeout, s.getAckDeadline())
+	case !isAcked && !current.canBackfill(): // only its admission can store it
+		return s.getAckDeadline()
 	case s.phase == phaseSuspending:
 		return s.leftAt + s.getLeaveTimeout()
 	case current.state == stateAttached || current.state == stateHandingOff:
 		return max(s.leftAt, current.current.connectedAt) + s.getLeaveTimeout()
+	case !isAcked && !current.isAccepted() && current.wasQueued:
+		return min(s.leftAt+queuedEndTimeout, s.getAckDeadline())
 	case isAcked && current.state == stateResuming:
 		return s.leftAt
 	case isAcked: // only a gateway can pass on the end
@@ -97,17 +110,20 @@ func (s *Show) advancePhase(now time.Duration) {
 
 // leaveAir follows the end of the current epoch's machine.
 func (s *Show) leaveAir(now time.Duration) {
+	previous, current := s.previous, s.current
 	if s.phase == phaseOnAir {
 		s.leftAt = now
+		s.isStoring = s.config.StoresAfterTakeover && current.isSuperseded() && current.canBackfill()
 	}
-	previous := s.previous
 	s.CancelLadder()
-	s.phase, s.previous = phaseOffAir, nil
-	s.observer.OnFinish(s.current.GetRelay(), s.current.refusal)
+	s.phase, s.previous, s.refusal = phaseOffAir, nil, current.refusal
+	s.observer.OnFinish(current.getLatestRelay(), current.refusal)
 	if previous != nil {
 		s.retireEpoch(now, previous)
 	}
-	s.retireEpoch(now, s.current)
+	if !s.isStoring {
+		s.retireEpoch(now, current)
+	}
 }
 
 // Stop is Machine.Stop.
@@ -116,4 +132,5 @@ func (s *Show) Stop() {
 		e.Stop()
 	}
 	s.previous, s.next, s.backfills, s.phase = nil, nil, nil, phaseOffAir
+	s.isStoring = false
 }

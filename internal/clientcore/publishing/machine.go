@@ -34,6 +34,8 @@ type Config struct {
 	AckTimeout time.Duration
 	// HasInputEnded, if set, reports whether no more media will be captured. The clock must start with the broadcaster.
 	HasInputEnded func() bool
+	// StoresAfterTakeover lets a Show that is superseded take further chunks until End or Suspend. They are only stored.
+	StoresAfterTakeover bool
 	// Seed determines the jitter and the order of entries on retries.
 	Seed uint64
 }
@@ -61,7 +63,10 @@ type Machine struct {
 	pause    race.PauseGuard
 
 	state state
-	epoch uint32
+	// epoch is 0 without a grant, and lastEpoch ends the grant's range.
+	epoch, lastEpoch uint32
+	// inheritedRelays are the gateway and the fallbacks of the epoch that this one continues.
+	inheritedRelays []string
 	// current is the latest accepted connection. It is nil only in stateOpening, and may be closed in stateResuming.
 	current *Connection
 	warning string // of the session record that is being, or was last, accepted
@@ -96,6 +101,31 @@ func NewMachine(config Config, driver Driver, observer Observer) *Machine {
 
 // GetEpoch returns the granted epoch, or 0.
 func (m *Machine) GetEpoch() uint32 { return m.epoch }
+
+// isAccepted reports whether a gateway has ever accepted the epoch.
+func (m *Machine) isAccepted() bool { return m.current != nil }
+
+// isLaterEpoch reports whether the epoch follows another of its grant.
+func (m *Machine) isLaterEpoch() bool { return m.config.Request.Broadcast.Epoch != 0 }
+
+// canBackfill reports whether the halls store the epoch's segments once it has left the air.
+func (m *Machine) canBackfill() bool { return m.isAccepted() || m.isLaterEpoch() }
+
+// listKnownRelays returns the latest gateway, and then its fallbacks.
+func (m *Machine) listKnownRelays() []string {
+	if !m.isAccepted() {
+		return m.inheritedRelays
+	}
+	return slices.Concat([]string{m.current.Relay}, m.current.session.Fallbacks)
+}
+
+// getLatestRelay returns the first of listKnownRelays, or "".
+func (m *Machine) getLatestRelay() string {
+	if relays := m.listKnownRelays(); len(relays) > 0 {
+		return relays[0]
+	}
+	return ""
+}
 
 // GetFirstNumber returns wire.IngestSession.FirstNumber of the latest accepted connection, or 0.
 func (m *Machine) GetFirstNumber() uint64 {

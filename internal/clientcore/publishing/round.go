@@ -156,7 +156,8 @@ func (m *Machine) endRound(now time.Duration) {
 	if refusal := outcome.Refusal; refusal != nil && refusal.Ticket != "" {
 		m.config.Request.Ticket = refusal.Ticket
 	}
-	m.race.ScheduleRound(now+delay, race.ShuffleRelays(&m.random, m.config.Entries), m.config.Discovered.List())
+	entries := race.ShuffleRelays(&m.random, m.config.Entries)
+	m.race.ScheduleRound(now+delay, entries, m.inheritedRelays, m.config.Discovered.List())
 }
 
 // failAttempt closes an attempt and lets the next candidate start at once. cause may be nil.
@@ -193,12 +194,23 @@ func (m *Machine) handleGrant(now time.Duration, attempt *Connection, body []byt
 		m.failAttempt(now, attempt, errNoGrant)
 		return
 	}
-	m.config.Request.Grant, m.epoch = grant.Grant, grant.Epoch
+	m.config.Request.Grant = grant.Grant
+	m.epoch, m.lastEpoch = grant.Epoch, grant.LastEpoch
 	m.closeAttempts()
 	if now > lateGrantDelay && m.hasInputEnded() {
 		now += yieldDelay
 	}
 	m.race.ScheduleRound(now, []string{attempt.Relay}, m.config.Entries) // that relay is known to be up
+}
+
+// requestNextGrant gives up an epoch of the present grant, which no gateway has accepted, for the first of another.
+func (m *Machine) requestNextGrant(now time.Duration, relay string) {
+	request := &m.config.Request
+	request.PreviousGrant, request.Grant = request.Grant, ""
+	request.Broadcast.Epoch, request.PreviousTicket = 0, ""
+	m.epoch, m.lastEpoch = 0, 0
+	m.closeAttempts()
+	m.race.ScheduleRound(now, []string{relay}, m.config.Entries)
 }
 
 func (m *Machine) hasInputEnded() bool {
@@ -211,8 +223,14 @@ func isFinal(refusal *wire.Refusal) bool {
 }
 
 func (m *Machine) handleRefusal(now time.Duration, attempt *Connection, refusal *wire.Refusal) {
-	if attempt.Request.IsBackfill && refusal.Code == wire.CodeBadRequest { // the answer of release 5e76e0c
+	// Release 0001eadc opens only the first epoch of a grant, and answers 401 to the others unless they resume.
+	mayLackRanges := m.isLaterEpoch() && refusal.Code == wire.CodeUnauthorized
+	if attempt.Request.IsBackfill && (mayLackRanges || refusal.Code == wire.CodeBadRequest) { // 400 is from 5e76e0c
 		m.failAttempt(now, attempt, refusal)
+		return
+	}
+	if mayLackRanges && m.state == stateOpening {
+		m.requestNextGrant(now, attempt.Relay)
 		return
 	}
 	if isFinal(refusal) && m.state != stateHandingOff {

@@ -1,7 +1,6 @@
 package publishing
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -11,21 +10,8 @@ import (
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
-// A new epoch's first chunk, like an end record, takes an epoch off the air. It waits for that epoch's last segments.
-const (
-	// storedHandoverTimeout applies once every segment is in a hall or too old to show.
-	storedHandoverTimeout = 500 * time.Millisecond
-	// handoverTimeout allows for a resume, and leaves the first segment time to reach its viewers.
-	handoverTimeout = 2500 * time.Millisecond
-	// maxUpgradeUnacked: with more unacknowledged segments a hall is behind, and an upgrade waits.
-	maxUpgradeUnacked = 1
-)
-
-// ErrNoLadder is returned by a switch to a ladder that is not prepared.
-var ErrNoLadder = errors.New("no ladder is prepared, or its reservation has ended")
-
-// Show is one broadcaster's consecutive epochs, each a Machine. Its ladder changes between two segments, with
-// the next epoch attached beforehand. Its methods are those of Machine. It is not safe for concurrent use.
+// Show is one broadcaster's consecutive epochs, each a Machine. Its ladder changes between two segments; see
+// ladder.go. Its methods are those of Machine. It is not safe for concurrent use.
 type Show struct {
 	config   Config // Request.Broadcast has the renditions of the chunks that Write takes
 	driver   Driver
@@ -44,6 +30,8 @@ type Show struct {
 	isTokenRefused     bool // so no further grant can be had
 
 	phase           showPhase
+	isStoring       bool          // in phaseOffAir, current still takes chunks; see Config.StoresAfterTakeover
+	refusal         *wire.Refusal // that has caused phaseOffAir, or nil
 	leftAt, endedAt time.Duration // when phaseOnAir ended, and when phaseEnded began
 }
 
@@ -51,6 +39,7 @@ type Show struct {
 // cluster is short of capacity, it sends only the lowest rendition until the cluster offers an upgrade.
 func NewShow(config Config, driver Driver, observer ShowObserver) *Show {
 	s := &Show{config: config, driver: driver, observer: observer}
+	s.config.Request.AcceptsRange = true
 	s.random.Seed(config.Seed, 1)
 	renditions, terms := config.Request.Broadcast.Renditions, config.Request.Ladder
 	s.current = s.newEpoch(renditions, wire.LadderTerms{AcceptLower: terms.AcceptLower && len(renditions) > 1, Continues: terms.Continues}, "")
@@ -116,7 +105,8 @@ func (s *Show) countSendable() int {
 
 func (s *Show) listEpochs(yield func(*epoch) bool) {
 	for _, e := range [...]*epoch{s.previous, s.current, s.next} {
-		if e != nil && s.phase != phaseOffAir && !yield(e) {
+		isActive := s.phase != phaseOffAir || s.isStoring
+		if e != nil && isActive && !yield(e) {
 			return
 		}
 	}
@@ -137,14 +127,6 @@ func (s *Show) GetDeadline() time.Duration {
 		deadline = min(deadline, e.GetDeadline())
 	}
 	return deadline
-}
-
-// getHandoverDeadline returns when current may send, or race.Never if it does already or has nothing to send.
-func (s *Show) getHandoverDeadline() time.Duration {
-	if s.previous == nil || len(s.current.buffer.segments) == 0 {
-		return race.Never
-	}
-	return s.switchedAt + s.previous.getHandoverTimeout()
 }
 
 // Advance is Machine.Advance.
@@ -187,7 +169,7 @@ func (s *Show) applyTransitions(now time.Duration) {
 	if s.phase == phaseOffAir {
 		return
 	}
-	if now >= s.getHandoverDeadline() {
+	if now >= s.getHandoverDeadline() && s.current.state != stateFinished {
 		s.finishHandover(now)
 	}
 	if now >= s.getPhaseDeadline() {
@@ -204,82 +186,7 @@ func (s *Show) applyTransitions(now time.Duration) {
 		terms := wire.LadderTerms{FullBitrate: ladder.SumBitrates(), Continues: s.config.Request.Ladder.Continues}
 		s.current = s.newEpoch(ladder.Renditions[:1], terms, current.refusingRelay)
 	}
-	if next := s.next; next != nil && (next.state == stateFinished || next.isRefused) {
-		s.isTokenRefused = next.refusal != nil && next.refusal.Code == wire.CodeUnauthorized
-		s.CancelLadder()
-		if !s.isUpgrade {
-			s.observer.OnLadderLost(next.refusal)
-		}
-	}
-}
-
-func (s *Show) finishHandover(now time.Duration) {
-	previous := s.previous
-	s.previous, s.current.isHeld = nil, false
-	s.retireEpoch(now, previous)
-	s.current.requestOutput()
-	s.observer.OnLadderChange(s.current.GetRelay(), s.current.GetEpoch(), s.GetRenditions())
-}
-
-func (s *Show) startUpgrade() {
-	ladder := s.config.Request.Broadcast.Renditions
-	if s.next == nil && len(s.GetRenditions()) < len(ladder) && !s.isTokenRefused && s.phase == phaseOnAir && s.countSendable() <= maxUpgradeUnacked {
-		s.PrepareLadder(ladder)
-		s.isUpgrade = true
-	}
-}
-
-// PrepareLadder attaches an epoch with renditions beside the open one, in place of any that was prepared
-// earlier. It retries until ShowObserver.OnLadderReady or OnLadderLost, or until CancelLadder.
-func (s *Show) PrepareLadder(renditions []segment.Rendition) {
-	s.CancelLadder()
-	if s.phase == phaseOnAir {
-		s.config.Request.PreviousGrant = s.GetGrant()
-		s.next, s.isUpgrade = s.newEpoch(renditions, wire.LadderTerms{Continues: s.GetEpoch()}, s.GetRelay()), false
-	}
-}
-
-// PrepareWithdrawal is PrepareLadder with wire.LadderTerms.IsWithdrawal.
-func (s *Show) PrepareWithdrawal(renditions []segment.Rendition) {
-	if s.PrepareLadder(renditions); s.next != nil {
-		s.next.config.Request.Ladder.IsWithdrawal = true
-	}
-}
-
-// CancelLadder releases the prepared ladder, if there is one.
-func (s *Show) CancelLadder() {
-	if s.next != nil {
-		s.next.Stop()
-		s.next = nil
-	}
-}
-
-// SwitchLadder makes Write take chunks of the prepared ladder, and emits no event. An incomplete segment is ended as it is.
-func (s *Show) SwitchLadder(now time.Duration) error {
-	switch {
-	case s.next == nil || s.isUpgrade || s.next.current == nil:
-		return ErrNoLadder
-	case s.previous != nil:
-		return errors.New("the previous change of ladder is still in progress")
-	}
-	if err := s.current.endSegment(now); err != nil {
-		return err
-	}
-	s.switchEpoch(now)
-	s.config.Request.Broadcast.Renditions = s.GetRenditions()
-	return nil
-}
-
-func (s *Show) switchEpoch(now time.Duration) {
-	s.previous, s.current, s.next, s.switchedAt = s.current, s.next, nil, now
-	s.current.anchor.CaptureTime, s.current.isHeld = s.previous.anchor.CaptureTime, true
-}
-
-// upgradeIfReady is called where the next chunk starts with a keyframe.
-func (s *Show) upgradeIfReady(now time.Duration) {
-	if s.next != nil && s.isUpgrade && s.next.state == stateAttached && s.current.offset == 0 && s.countSendable() <= maxUpgradeUnacked {
-		s.switchEpoch(now)
-	}
+	s.reviewNextEpoch()
 }
 
 // Write is Machine.Write. chunk has a part for every rendition, whether or not it is sent. An upgrade takes effect after a

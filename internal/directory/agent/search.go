@@ -3,7 +3,6 @@ package agent
 import (
 	"errors"
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/directory/protocol"
@@ -40,7 +39,6 @@ const minSurgeViewerCount = 5
 // leaderSearch is the state of a round: the attempts to deliver one heartbeat to whichever replica leads.
 type leaderSearch struct {
 	leaderIndex         int
-	answeredAt          atomic.Pointer[time.Time] // see HasRecentAnswer
 	roundCount          int
 	isInOutage          bool
 	reportedViewerCount int // as of the latest heartbeat with streams
@@ -72,13 +70,6 @@ type Outcome struct {
 
 // GetLeaderIndex returns the replica that last answered as the leader.
 func (s *Session) GetLeaderIndex() int { return s.search.leaderIndex }
-
-// HasRecentAnswer reports whether the leader has answered a heartbeat within the longest interval between two, plus a
-// margin. It is safe for concurrent use.
-func (s *Session) HasRecentAnswer(now time.Time) bool {
-	answeredAt := s.search.answeredAt.Load()
-	return answeredAt != nil && now.Sub(*answeredAt) < edgeHeartbeatInterval+heartbeatInterval
-}
 
 // RequestReport makes the next heartbeat due without waiting for its interval.
 func (s *Session) RequestReport() { s.search.isReportDue = true }
@@ -144,7 +135,6 @@ func (s *Session) HandleReply(now time.Time, attempt Attempt, reply *protocol.He
 	retryNow := false
 	if err == nil {
 		outcome.HasChanged, retryNow, err = s.applyReply(now, r.heartbeat, reply)
-		r.answeredAt.Store(&now)
 	} else if !s.wasActivated {
 		outcome.Err = fmt.Errorf("activate node %q: %w", s.description.ID, err)
 	}

@@ -45,17 +45,14 @@ type Adapter struct {
 	Admit func(stream, token string) (release func(), err error)
 	// StopWindow is Options.StopWindow. 0 means DefaultStopWindow.
 	StopWindow time.Duration
-	// IsDirectoryReachable is Options.IsDirectoryReachable.
-	IsDirectoryReachable func() bool
-	Logger               *slog.Logger
-	Metrics              *Metrics
-	Ladders              *Ladders
+	Logger     *slog.Logger
+	Metrics    *Metrics
+	Ladders    *Ladders
 
 	open           openFunc // nil means openPublisher
 	isShuttingDown atomic.Bool
 	inputCount     atomic.Int64 // that are admitted and not released
-	remainders     remainderTable
-	spool          *spool // nil without StartSpool
+	spool          *spool       // nil without StartSpool
 
 	mutex            sync.Mutex
 	connectionCounts map[string]int // of open connections, by stream
@@ -67,7 +64,7 @@ var errShuttingDown = &wire.Refusal{Code: wire.CodeUnavailable, Message: "this r
 func (a *Adapter) Shutdown(ctx context.Context) {
 	a.isShuttingDown.Store(true)
 	for a.inputCount.Load() > 0 && ctx.Err() == nil {
-		time.Sleep(ackPollInterval)
+		time.Sleep(pollInterval)
 	}
 }
 
@@ -207,8 +204,8 @@ func (a *Adapter) publishSource(ctx context.Context, protocol, stream, token, ra
 	options := Options{Publisher: a.Publisher, LimitsWait: true, Metrics: a.Metrics, Ladders: a.Ladders, Logger: a.Logger.With("protocol", protocol)}
 	// The answer to a POST says that its body is stored.
 	options.StopWindow, options.ConfirmsStorage = cmp.Or(a.StopWindow, DefaultStopWindow), protocol == "http"
-	options.senderDone, options.stops, options.isShuttingDown, options.remainders = senderDone, stops, &a.isShuttingDown, &a.remainders
-	options.spool, options.IsDirectoryReachable = a.spool, a.IsDirectoryReachable
+	options.senderDone, options.stops, options.isShuttingDown = senderDone, stops, &a.isShuttingDown
+	options.spool = a.spool
 	options.Publisher.Stream, options.Publisher.Token = stream, token
 	if options.Bitrates, options.Publisher.AcceptLower, err = parseParameters(rawQuery); err == nil {
 		err = publishThrough(ctx, source, options, a.open)

@@ -15,7 +15,6 @@ import (
 func newStillPictureRun(bitrate uint64, groupSize, returningSize int) *testRun {
 	const groupStart, stillStart, stillLength = 4 * time.Second, 4900 * time.Millisecond, 2700 * time.Millisecond
 	run := &testRun{options: Options{Bitrates: []uint64{bitrate}, ConfirmsStorage: true}, duration: 12 * time.Second}
-	run.options.IsDirectoryReachable = func() bool { return true }
 	loop, _ := clip.NewLoop()
 	for sample, _ := loop.ReadSample(); sample.DecodeTime < run.duration+time.Second; sample, _ = loop.ReadSample() {
 		if sample.Duration = 0; sample.Config.Kind == media.Video && sample.DecodeTime >= stillStart {
@@ -39,11 +38,7 @@ func TestRepeatedPicturesNeitherRaiseTheDeclarationNorAreLost(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			run := newStillPictureRun(bitrate, test.groupSize, test.returningSize)
-			run.options.IsDirectoryReachable = func() bool { return false }
-			run.requireContinuity(t, 1) // a dropped picture is an error
-
-			run = newStillPictureRun(bitrate, test.groupSize, test.returningSize)
-			run.requireContinuity(t, test.expectedEpochCount)
+			run.requireContinuity(t, test.expectedEpochCount) // a dropped picture is an error
 			for index, epoch := range run.epochs {
 				if actual := epoch.renditions[0].Bitrate; actual != bitrate {
 					t.Errorf("epoch %d declares %d bit/s, expected %d", index, actual, bitrate)
@@ -53,17 +48,10 @@ func TestRepeatedPicturesNeitherRaiseTheDeclarationNorAreLost(t *testing.T) {
 	}
 }
 
-func TestStillPictureNeedsNoEpochWithoutTheDirectory(t *testing.T) {
-	run := newStillPictureRun(2_000_000, 600_000, 0)
-	run.options.IsDirectoryReachable, run.options.ConfirmsStorage = func() bool { return false }, false
-	run.requireContinuity(t, 1)
-}
-
 func TestRepeatedStillPicturesStayWithinTheBitrate(t *testing.T) {
 	const bitrate, duration = 800_000, 40 * time.Second
 	for _, keyframeSize := range []int{125_000, 170_000} { // of a burst of 200,000 bytes
 		run := &testRun{options: Options{Bitrates: []uint64{bitrate}}, duration: duration}
-		run.options.IsDirectoryReachable = func() bool { return true }
 		loop, _ := clip.NewLoop()
 		for sample, _ := loop.ReadSample(); sample.DecodeTime < 10*duration; sample, _ = loop.ReadSample() {
 			if sample.Duration = 0; sample.Config.Kind == media.Video {

@@ -19,7 +19,7 @@ func TestBroadcastThatWasNeverAdmittedFails(t *testing.T) {
 		defer cancel()
 		loop, _ := clip.NewLoop()
 		options := Options{Recorded: true, EndOnCancel: true, Logger: slog.New(slog.DiscardHandler)}
-		err := publishThrough(ctx, loop, options, func(ctx context.Context, _ client.PublisherOptions) (epochPublisher, error) {
+		err := publishThrough(ctx, loop, options, func(ctx context.Context, _ client.PublisherOptions) (showPublisher, error) {
 			<-ctx.Done()
 			return nil, ctx.Err()
 		})

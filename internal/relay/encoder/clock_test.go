@@ -23,7 +23,7 @@ func TestBacklogIsStoredWholeAndTheLiveEdgeReturns(t *testing.T) {
 		for _, speed := range []float64{1.3, 2, 5, 1000} {
 			run := testRun{duration: 80 * time.Second, modify: stallUplink(stall, speed)}
 			run.requireContinuity(t, 1)
-			if age := run.epochs[0].lastAge; age > maxLag || age < -skipStartLead {
+			if age := run.epochs[0].lastAge; age > time.Second || age < -2*time.Second {
 				t.Errorf("stall %v, speed %v: the last capture time is off by %v", stall, speed, age)
 			}
 		}
@@ -48,28 +48,6 @@ func TestEncoderThatPausedIsShownAtOnce(t *testing.T) {
 	run.requireContinuity(t, 1)
 	if count := run.epochs[0].storedOnlyCount; count != 0 {
 		t.Errorf("%d segments were only stored, expected none", count)
-	}
-}
-
-func TestCaptureTimesFollowAnEncoderClockThatDrifts(t *testing.T) {
-	for _, rate := range []float64{0.995, 1.005, 1.008} {
-		var clock captureClock
-		start := time.Now()
-		for end := time.Second; end < time.Hour; end += time.Second {
-			now := start.Add(time.Duration(float64(end) / rate))
-			if delay := clock.getDelay(end, now, false); delay > 0 {
-				t.Fatalf("rate %v: media at %v is held for %v", rate, end, delay)
-			}
-			clock.addArrival(end, now, false)
-			if clock.paceOrigin.IsZero() {
-				clock.startPacing(end, now)
-			}
-			isLive, _ := clock.startSegment(end-time.Second, now)
-			age := now.Sub(clock.getCaptureTime(end, now))
-			if !isLive || age < -200*time.Millisecond || age > maxLag+100*time.Millisecond {
-				t.Fatalf("rate %v: media at %v has age %v, and isLive is %v", rate, end, age, isLive)
-			}
-		}
 	}
 }
 

@@ -3,6 +3,7 @@ package encoder
 import (
 	"testing"
 
+	"github.com/vokalo-live/vokalo/internal/relay/encoder/broadcasting"
 	"github.com/vokalo-live/vokalo/internal/segment"
 )
 
@@ -16,7 +17,7 @@ func FuzzParseBitrates(f *testing.F) {
 			t.Errorf("got %d bitrates, expected at most %d", len(bitrates), segment.MaxRenditions)
 		}
 		for _, bitrate := range bitrates {
-			if bitrate < minBitrate || bitrate > segment.MaxBitrate {
+			if bitrate < broadcasting.MinBitrate || bitrate > segment.MaxBitrate {
 				t.Errorf("bitrate %d is out of range", bitrate)
 			}
 		}

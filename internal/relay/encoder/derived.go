@@ -6,13 +6,14 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/media"
 	"github.com/vokalo-live/vokalo/internal/media/transcode"
+	"github.com/vokalo-live/vokalo/internal/relay/encoder/broadcasting"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
 const (
 	// maxSourceDelay is how long a chunk waits for its transcoded pictures. Those that are later go with a later chunk.
 	maxSourceDelay = 120 * time.Millisecond
-	// layoutWait replaces it within a layout's first segment, which is held until it is complete in any case.
+	// layoutWait replaces it within a layout's first segment, for which a transcoder has to start.
 	layoutWait = 800 * time.Millisecond
 	// maxMisalignment is above the lag at which a job skips pictures in any case.
 	maxMisalignment = 3 * time.Second
@@ -30,7 +31,7 @@ type derivedLadder struct {
 }
 
 func newDerivedLadder(layout *media.Layout) *derivedLadder {
-	return &derivedLadder{layout: layout, limiter: declaration{}.replaceDerived(layout).newLimiter()}
+	return &derivedLadder{layout: layout, limiter: broadcasting.NewDerivedLimiter(layout)}
 }
 
 func (l *derivedLadder) isOverdue(now time.Duration) bool {
@@ -77,7 +78,7 @@ func (l *derivedLadder) buildParts(chunk *media.Chunk, pictures []transcode.Pict
 			if index+1 < len(pictures) {
 				run[index].Duration = pictures[index+1][rung].DecodeTime - picture[rung].DecodeTime
 			} else if run[index].Duration == 0 {
-				run[index].Duration = getEndTime(chunk) - picture[rung].DecodeTime
+				run[index].Duration = chunk.GetEndTime() - picture[rung].DecodeTime
 			}
 		}
 		parts = append(parts, chunk.BuildDerivedPart(l.layout, rung, run))

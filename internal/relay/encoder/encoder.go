@@ -1,13 +1,10 @@
-// Package encoder publishes a stock encoder's output through client.Publisher.
-// It packages the samples, declares a peak bitrate, estimates capture times, and
-// opens a new epoch when the codec parameters change or the declaration no longer fits.
+// Package encoder publishes a stock encoder's output through client.Publisher. It reads and packages the samples,
+// adds transcoded renditions, and drives package broadcasting, which decides what each epoch declares and takes.
 package encoder
 
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"io"
 	"log/slog"
 	"sync/atomic"
@@ -16,6 +13,7 @@ import (
 	"github.com/vokalo-live/vokalo/client"
 	"github.com/vokalo-live/vokalo/internal/media"
 	"github.com/vokalo-live/vokalo/internal/platform/panics"
+	"github.com/vokalo-live/vokalo/internal/relay/encoder/broadcasting"
 )
 
 // keyframeTimeout is above the longest keyframe interval that encoders use by default.
@@ -40,11 +38,8 @@ type Options struct {
 	ConfirmsStorage bool
 	senderDone      <-chan struct{} // with ConfirmsStorage, closed when the sender stops waiting for the result; may be nil
 	stops           *stopGroup      // nil if nothing waits for the end of StopWindow
-	remainders      *remainderTable // nil if the process has no other input
 	spool           *spool          // may be nil
 	isShuttingDown  *atomic.Bool    // makes the input fail; may be nil
-	// IsDirectoryReachable may be nil if that is unknown. It must be safe for concurrent use.
-	IsDirectoryReachable func() bool
 	// LimitsWait is for an encoder that takes an open connection for being on air. Publish then fails instead of
 	// waiting for disk space, or for longer than maxAdmissionWait.
 	LimitsWait bool
@@ -61,23 +56,9 @@ func Publish(ctx context.Context, source media.Source, options Options) error {
 	return publishThrough(ctx, source, options, nil)
 }
 
-// openPublisher is an openFunc. s may be nil.
-func (s *spool) openPublisher(ctx context.Context, options client.PublisherOptions) (epochPublisher, error) {
-	publisher, err := client.OpenPublisher(ctx, options)
-	if err != nil {
-		return nil, err
-	}
-	s.addSource(publisher)
-	return clientPublisher{publisher, s}, nil
-}
-
 func publishThrough(ctx context.Context, source media.Source, options Options, open openFunc) error {
 	if open == nil {
 		open = options.spool.openPublisher
-	}
-	options.Publisher.Format = client.FormatFMP4
-	if options.remainders == nil {
-		options.remainders = new(remainderTable)
 	}
 	if options.stops == nil {
 		options.stops = &stopGroup{ctx: context.Background()}
@@ -85,58 +66,21 @@ func publishThrough(ctx context.Context, source media.Source, options Options, o
 			defer options.stops.Wait()
 		}
 	}
-	openContext, cancelOpen := context.WithCancelCause(ctx)
-	b := &broadcaster{options: options, open: open, openContext: openContext, cancelOpen: cancelOpen, logger: options.Logger.With("stream", options.Publisher.Stream)}
-	b.gate = newDialGate(options.Publisher.Dial)
-	b.options.Publisher.Dial, b.options.Publisher.BackfillDial = b.gate.dial, b.gate.dialNetwork
+	b := newBroadcaster(ctx, options, open)
 	keyframes := keyframeMonitor{logger: b.logger, metrics: options.Metrics}
 	defer keyframes.close()
 	err := b.readSource(ctx, &watchedSource{source: source, gate: b.gate, keyframes: &keyframes, logger: b.logger, isShuttingDown: options.isShuttingDown})
-	if b.isReopening() && ctx.Err() == nil && (err == io.EOF || b.inputLost) {
-		return b.finishReopening(ctx, err)
-	}
 	return b.finishInput(ctx, err)
-}
-
-// finishInput takes the broadcast off the air after its input has ended with err, and returns the result of Publish.
-func (b *broadcaster) finishInput(ctx context.Context, err error) error {
-	options := &b.options
-	if b.current.publisher == nil && !options.Recorded {
-		b.storage.droppedDuration += b.getBacklogDuration()
-	}
-	ended := err == io.EOF || ctx.Err() != nil && options.EndOnCancel
-	b.cancelOpen(nil)
-	if err == io.EOF && options.StopWindow > 0 && b.opening == nil && b.current.publisher != nil {
-		return b.startStopWindow()
-	}
-	finishErr := b.finish(ended)
-	if ended && (b.options.ConfirmsStorage || b.options.Recorded) {
-		options.stops.Wait() // for the backfills of earlier epochs
-		if lossErr := b.storage.getLossError(); lossErr != nil {
-			finishErr = errors.Join(finishErr, lossErr)
-		}
-	}
-	switch {
-	case !ended:
-		return err
-	case b.discontinuityNumber == 0: // no epoch was ever open
-		return cmp.Or(finishErr, fmt.Errorf("nothing was published: stopped before a relay of %v admitted the broadcast: %w", options.Publisher.Entries, err))
-	default:
-		return finishErr
-	}
 }
 
 // readSource returns the error that ended the input or the broadcast.
 func (b *broadcaster) readSource(ctx context.Context, source *watchedSource) error {
-	packager := media.Packager{SequenceNumber: media.ComputeFirstSequenceNumber(time.Now()), GetBurstSize: b.getBurstSize, GetBurstCount: b.getBurstCount}
-	b.readsAfterTakeover = !b.options.ConfirmsStorage && !b.options.Recorded // any other sender learns of the loss
+	packager := media.Packager{SequenceNumber: media.ComputeFirstSequenceNumber(time.Now()), GetBurstSize: b.getBurstSize}
 	sender := b.startSender(ctx, &packager)
 	err := b.callGuarded(func() error { return packageSource(ctx, source, &packager, sender) })
-	if err = cmp.Or(sender.close(), err); err == io.EOF {
-		err = cmp.Or(b.callGuarded(b.sendRemainder), err)
-	}
+	err = cmp.Or(sender.close(), err)
 	b.storage.droppedFrames = packager.CountDroppedFrames()
-	return b.finishTakeover(err)
+	return err
 }
 
 // callGuarded returns the error of call. A panic is logged and returned, so that it ends only this broadcast.
@@ -166,9 +110,9 @@ func packageSource(ctx context.Context, source *watchedSource, packager *media.P
 			chunks = packager.Flush()
 		}
 		for index := range chunks {
-			packaged := packagedChunk{
-				Chunk: chunks[index], packagedAt: time.Now(), isInputLost: err != nil && err != io.EOF, isInputEnded: err != nil,
-				followsSilence: source.takeSilence(),
+			packaged := broadcasting.Input{
+				Chunk: chunks[index], PackagedAt: time.Now(), FollowsSilence: source.takeSilence(),
+				IsFlushed: err != nil, IsInputLost: err != nil && err != io.EOF,
 			}
 			if sendErr := sender.sendChunk(ctx, packaged); sendErr != nil {
 				return sendErr

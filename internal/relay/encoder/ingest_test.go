@@ -3,7 +3,6 @@ package encoder
 import (
 	"cmp"
 	"context"
-	"errors"
 	"io"
 	"log/slog"
 	"slices"
@@ -16,145 +15,28 @@ import (
 	"github.com/vokalo-live/vokalo/internal/media"
 	"github.com/vokalo-live/vokalo/internal/media/clip"
 	"github.com/vokalo-live/vokalo/internal/segment"
-	"github.com/vokalo-live/vokalo/internal/wire"
 )
-
-// fakeEpoch applies a gateway's limits, and keeps the complete segments.
-type fakeEpoch struct {
-	renditions      []segment.Rendition
-	limiter         wire.BitrateLimiter
-	clock           wire.MediaClock
-	writtenAt       time.Time
-	next            segment.Chunk
-	cutter          *segment.Cutter
-	segments        []segment.Segment
-	worstAge        time.Duration // of a segment's end when it was written
-	lastAge         time.Duration
-	storedOnlyCount int // segments
-	ended           bool
-	cueSource       epochPublisher
-	onEvent         func(client.PublisherEvent)
-	suspendErr      error
-	firstNumber     uint64
-	settleSegment   settleFunc
-	continuedEpoch  uint32
-	firstWrittenAt  time.Time
-	err             error
-	supersededAt    time.Time // zero if never
-	isExtended      bool      // each further segment has its own burst allowance
-}
-
-// settleFunc reports a complete segment as acknowledged or lost. nil acknowledges it at once.
-type settleFunc func(index int, report func(client.PublisherEvent))
-
-func (e *fakeEpoch) GetFirstNumber() uint64        { return e.firstNumber }
-func (e *fakeEpoch) GetFirstDiscontinuity() uint64 { return 2 * e.firstNumber }
-func (e *fakeEpoch) GetGrant() string              { return "grant" }
-func (e *fakeEpoch) Epoch() uint32                 { return 1 }
-func (e *fakeEpoch) Suspend(context.Context) error { return e.suspendErr }
-
-func (e *fakeEpoch) Err() error {
-	if e.isSuperseded() {
-		return client.ErrSuperseded
-	}
-	return e.err
-}
-
-func (e *fakeEpoch) isSuperseded() bool {
-	return !e.supersededAt.IsZero() && time.Now().After(e.supersededAt) && !e.isExtended
-}
-
-func (e *fakeEpoch) inheritCues(previous epochPublisher) { e.cueSource = previous }
-
-func (e *fakeEpoch) extendEpoch() (epochPublisher, error) {
-	e.isExtended = true
-	return e, nil
-}
-
-func (e *fakeEpoch) Reconnect() {
-	if e.next.Offset == 0 { // an open segment is sent again
-		e.limiter = wire.NewBitrateLimiter(e.renditions)
-	}
-}
-
-func (e *fakeEpoch) CancelLadder()       {}
-func (e *fakeEpoch) SwitchLadder() error { return client.ErrNoLadder }
-
-func (e *fakeEpoch) PrepareLadder(context.Context, []client.Rendition) error {
-	return errors.ErrUnsupported
-}
-
-func (e *fakeEpoch) PrepareWithdrawal(ctx context.Context, renditions []client.Rendition) error {
-	return e.PrepareLadder(ctx, renditions)
-}
-
-func (e *fakeEpoch) Close(context.Context) error {
-	e.ended = true
-	return nil
-}
-
-func (e *fakeEpoch) RestartTimeline(captureTime time.Time) error {
-	e.next.Anchor.CaptureTime = captureTime
-	return nil
-}
-
-func (e *fakeEpoch) Write(c client.Chunk) error {
-	if e.isSuperseded() {
-		return client.ErrSuperseded
-	}
-	chunk := e.next
-	chunk.Duration, chunk.BeforeKeyframe, chunk.Last, chunk.Parts = c.Duration, c.BeforeKeyframe, c.Last, c.Parts
-	e.next.Anchor, e.next.Offset = chunk.GetNextPosition()
-	if e.isExtended && chunk.Offset == 0 {
-		e.limiter = wire.NewBitrateLimiter(e.renditions)
-	}
-	var clockErr error
-	if c.Delay < wire.IngestLiveWindow && !e.isExtended {
-		_, clockErr = e.clock.Charge(&chunk, time.Now())
-	} else if chunk.Offset == 0 {
-		e.storedOnlyCount++
-	}
-	if time.Since(e.writtenAt) > 2*silenceTimeout { // the publisher was detached, and resumes on a new connection
-		e.clock = wire.NewMediaClock(time.Now())
-	}
-	e.writtenAt, e.firstWrittenAt = time.Now(), cmp.Or(e.firstWrittenAt, time.Now())
-	prefixes, cutErr := e.cutter.Cut(&chunk)
-	set := prefixes.GetSet()
-	if set != nil {
-		e.segments = append(e.segments, set[0])
-		if e.settleSegment != nil {
-			e.settleSegment(len(e.segments)-1, e.onEvent)
-		} else {
-			e.onEvent(client.PublisherEvent{Kind: client.PublisherAcked})
-		}
-		e.lastAge = time.Since(e.next.Anchor.CaptureTime)
-		e.worstAge = max(e.worstAge, e.lastAge)
-	}
-	return errors.Join(e.limiter.Charge(&chunk), clockErr, cutErr)
-}
 
 // testRun publishes the clip in simulated time.
 type testRun struct {
-	options         Options
-	openDelay       time.Duration
-	reopensAt       time.Duration // from the start; no epoch after the first opens earlier
-	supersededAt    time.Duration // from the start; 0 means never
-	continuationErr error         // Err of an epoch with Continues
-	duration        time.Duration // 0 means runDuration
-	isFull          bool          // every epoch after the first is queued
-	suspendErr      error
-	firstNumber     uint64 // that every epoch is told
-	settleSegment   settleFunc
-	samples         []media.Sample // replace the clip, unless they are nil
+	options       Options
+	openDelay     time.Duration
+	reopensAt     time.Duration // from the start; no epoch after the first is admitted earlier
+	switchesAt    time.Duration // from the start; until then, no epoch can be changed
+	supersededAt  time.Duration // from the start; 0 means never
+	duration      time.Duration // 0 means runDuration
+	isFull        bool          // every epoch after the first is queued
+	firstNumber   uint64        // that every epoch is told
+	settleSegment settleFunc
+	samples       []media.Sample // replace the clip, unless they are nil
 	// modify may change each sample, and returns when it arrives, counted from the start.
 	modify func(*media.Sample) (arrival time.Duration, err error)
 
-	loop        *clip.Loop
-	start       time.Time
-	elapsed     time.Duration
-	epochs      []*fakeEpoch
-	entries     []string // of the last epoch
-	queuedCount int
+	loop         *clip.Loop
+	start        time.Time
+	elapsed      time.Duration
+	epochs       []*fakeEpoch
+	requestCount int // of later epochs
 }
 
 const runDuration = 20 * time.Second
@@ -179,37 +61,14 @@ func (r *testRun) publish(t *testing.T) (err error) {
 	synctest.Test(t, func(t *testing.T) {
 		r.loop, _ = clip.NewLoop()
 		r.start, r.duration, r.options.Logger = time.Now(), cmp.Or(r.duration, runDuration), cmp.Or(r.options.Logger, slog.New(slog.DiscardHandler))
-		err = publishThrough(t.Context(), r, r.options, func(ctx context.Context, options client.PublisherOptions) (epochPublisher, error) {
-			delay := r.openDelay
-			if len(r.epochs) > 0 {
-				delay = max(delay, time.Until(r.start.Add(r.reopensAt)))
+		err = publishThrough(t.Context(), r, r.options, func(ctx context.Context, options client.PublisherOptions) (showPublisher, error) {
+			if err := sleep(ctx, r.openDelay); err != nil {
+				return nil, err
 			}
-			select {
-			case <-time.After(delay):
-			case <-ctx.Done():
-				return nil, ctx.Err()
-			}
-			if r.isFull && len(r.epochs) > 0 {
-				r.queuedCount++
-				options.OnEvent(client.PublisherEvent{Kind: client.PublisherQueued})
-				<-ctx.Done()
-				return nil, ctx.Err()
-			}
-			options.OnEvent(client.PublisherEvent{Kind: client.PublisherConnected, Relay: "http://gateway"})
-			r.entries = options.Entries
+			options.OnEvent(client.PublisherEvent{Kind: client.PublisherConnected})
+			r.epochs = append(r.epochs, newFakeEpoch(options.Renditions, time.Now()))
 			broadcast := segment.Broadcast{Format: options.Format, Renditions: options.Renditions}
-			r.epochs = append(r.epochs, &fakeEpoch{
-				renditions: options.Renditions, limiter: wire.NewBitrateLimiter(options.Renditions),
-				clock: wire.NewMediaClock(time.Now()), cutter: segment.NewCutter(broadcast), suspendErr: r.suspendErr, onEvent: options.OnEvent,
-				firstNumber: r.firstNumber, settleSegment: r.settleSegment, continuedEpoch: options.Continues,
-			})
-			if r.supersededAt > 0 {
-				r.epochs[len(r.epochs)-1].supersededAt = r.start.Add(r.supersededAt)
-			}
-			if options.Continues != 0 {
-				r.epochs[len(r.epochs)-1].err = r.continuationErr
-			}
-			return r.epochs[len(r.epochs)-1], broadcast.Validate()
+			return &fakePublisher{run: r, onEvent: options.OnEvent, current: r.epochs[0]}, broadcast.Validate()
 		})
 		r.elapsed = time.Since(r.start)
 	})
@@ -276,19 +135,12 @@ func TestOutgrownDeclarationIsRaisedWithNothingLost(t *testing.T) {
 	}
 }
 
-func TestEachEpochInheritsTheCuesOfThePreviousOne(t *testing.T) {
-	run := testRun{options: Options{Bitrates: []uint64{300_000}}, modify: padVideo(5*time.Second, 1_000_000)}
-	if run.requireContinuity(t, 2); run.epochs[0].cueSource != nil || run.epochs[1].cueSource != run.epochs[0] {
-		t.Error("expected only the second epoch to inherit cues, from the first")
-	}
-}
-
 func TestInputContinuesTheNumbersOfThePreviousOne(t *testing.T) {
 	run := testRun{options: Options{Bitrates: []uint64{200_000}}, modify: padVideo(5500*time.Millisecond, 2_000_000), firstNumber: 77}
 	run.requireContinuity(t, 3)
 	if payload, _ := media.ParsePayload(run.epochs[0].segments[0].Payload); payload.Numbers.Sequence != run.firstNumber {
 		t.Errorf("the first segment has number %d, expected %d", payload.Numbers.Sequence, run.firstNumber)
-	} else if expected := run.epochs[0].GetFirstDiscontinuity(); payload.Numbers.Discontinuity != expected {
+	} else if expected := 2 * run.firstNumber; payload.Numbers.Discontinuity != expected {
 		t.Errorf("the first segment has discontinuity number %d, expected %d", payload.Numbers.Discontinuity, expected)
 	}
 }
@@ -308,13 +160,6 @@ func TestBitrateOverTheLimitIsRefused(t *testing.T) {
 	run := testRun{modify: padVideo(0, 40_000_000)}
 	if err := run.publish(t); err == nil || !strings.Contains(err.Error(), "lower the encoder's bitrate") {
 		t.Errorf("error is %v, expected advice on the bitrate", err)
-	}
-}
-
-func TestSupersededBroadcastIsNotReopened(t *testing.T) {
-	run := testRun{modify: padVideo(5*time.Second, 2_000_000), suspendErr: client.ErrSuperseded}
-	if err := run.publish(t); !errors.Is(err, client.ErrSuperseded) || len(run.epochs) != 1 {
-		t.Errorf("got %d epochs and error %v, expected 1 and %v", len(run.epochs), err, client.ErrSuperseded)
 	}
 }
 
@@ -394,7 +239,7 @@ func TestCleanStopEndsBroadcastOnlyAfterStopWindow(t *testing.T) {
 		r := &testRun{start: time.Now(), duration: 3 * time.Second}
 		r.loop, _ = clip.NewLoop()
 		ended := make(chan time.Time, 1)
-		err := publishThrough(t.Context(), r, Options{StopWindow: window, Logger: slog.New(slog.DiscardHandler)}, func(_ context.Context, options client.PublisherOptions) (epochPublisher, error) {
+		err := publishThrough(t.Context(), r, Options{StopWindow: window, Logger: slog.New(slog.DiscardHandler)}, func(_ context.Context, options client.PublisherOptions) (showPublisher, error) {
 			options.OnEvent(client.PublisherEvent{Kind: client.PublisherConnected})
 			return closeRecorder{ended: ended}, nil
 		})
@@ -403,23 +248,4 @@ func TestCleanStopEndsBroadcastOnlyAfterStopWindow(t *testing.T) {
 			t.Errorf("got error %v, and the end %v after the stop; expected %v", err, delay, window+restartAllowance)
 		}
 	})
-}
-
-// closeRecorder is an epochPublisher that sends the time of its Close.
-type closeRecorder struct {
-	epochPublisher
-	ended chan<- time.Time
-}
-
-func (closeRecorder) GetFirstDiscontinuity() uint64   { return 0 }
-func (closeRecorder) GetFirstNumber() uint64          { return 0 }
-func (closeRecorder) GetGrant() string                { return "grant" }
-func (closeRecorder) Epoch() uint32                   { return 1 }
-func (closeRecorder) Write(client.Chunk) error        { return nil }
-func (closeRecorder) RestartTimeline(time.Time) error { return nil }
-func (closeRecorder) Suspend(context.Context) error   { return nil }
-
-func (r closeRecorder) Close(context.Context) error {
-	r.ended <- time.Now()
-	return nil
 }

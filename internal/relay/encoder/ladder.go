@@ -2,16 +2,15 @@ package encoder
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/client"
 	"github.com/vokalo-live/vokalo/internal/media"
 	"github.com/vokalo-live/vokalo/internal/media/transcode"
-	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/relay/encoder/broadcasting"
 )
 
 const (
@@ -38,20 +37,16 @@ type ladderStage struct {
 	ladder        *derivedLadder // nil until job has output
 	isOnAir       bool           // chunks have ladder's layout
 
-	change                           *ladderChange // nil unless one is in progress
+	// isRequested: the machine was asked at requestedAt for the ladder if it is not on air, and otherwise for the source.
+	isRequested bool
+	requestedAt time.Time
+
 	demandedUntil, usefulAt, retryAt time.Duration
 	layoutDeadline                   time.Time
 	problem                          error
 }
 
-// ladderChange is a call of PrepareLadder, for the ladder if it is not on air, and otherwise for the source alone.
-type ladderChange struct {
-	publisher   epochPublisher
-	declaration declaration
-	cancel      context.CancelFunc
-	done        chan struct{}
-	err         error // set before done is closed
-}
+var errLadderRefused = errors.New("the cluster did not admit the renditions")
 
 func (s *ladderStage) setProblem(err error) {
 	if fmt.Sprint(err) == fmt.Sprint(s.problem) {
@@ -64,7 +59,7 @@ func (s *ladderStage) setProblem(err error) {
 }
 
 // extendChunk adds the transcoded parts to chunk while the ladder is on air, and starts, switches and stops that ladder.
-func (s *ladderStage) extendChunk(chunk *packagedChunk) {
+func (s *ladderStage) extendChunk(chunk *broadcasting.Input) {
 	now, ladders := chunk.StartTime, s.options.Ladders
 	isDemanded := ladders.IsDemanded(s.options.Publisher.Stream)
 	isNeeded := isDemanded && len(chunk.Layout.Renditions) == 1 && chunk.Layout.Renditions[0].Width > 0
@@ -80,7 +75,7 @@ func (s *ladderStage) extendChunk(chunk *packagedChunk) {
 	if isDemanded {
 		s.demandedUntil = now + idleTimeout
 	}
-	if s.isOnAir && s.ladder.layout == s.refusedLayout {
+	if s.isOnAir && s.ladder.layout == s.machine.GetRefusedLayout() {
 		s.ladder, s.isOnAir = nil, false
 	}
 	if chunk.Layout != s.sourceLayout {
@@ -91,15 +86,15 @@ func (s *ladderStage) extendChunk(chunk *packagedChunk) {
 	if s.job != nil {
 		s.advanceJob(chunk)
 	}
-	s.source.Release(getEndTime(&chunk.Chunk), s.job)
+	s.source.Release(chunk.GetEndTime(), s.job)
 }
 
 // changeLayout gives the new epoch its ladder from the first chunk if it can, so that no viewer is moved to the source.
-func (s *ladderStage) changeLayout(chunk *packagedChunk, isNeeded bool) {
+func (s *ladderStage) changeLayout(chunk *broadcasting.Input, isNeeded bool) {
 	s.cancelChange()
 	video := chunk.Layout.GetSoleVideo()
 	isNeeded = video != nil && (isNeeded || s.isOnAir)
-	s.sourceLayout, s.ladder, s.isOnAir, s.layoutDeadline = chunk.Layout, nil, false, chunk.packagedAt.Add(layoutWait)
+	s.sourceLayout, s.ladder, s.isOnAir, s.layoutDeadline = chunk.Layout, nil, false, chunk.PackagedAt.Add(layoutWait)
 	if !isNeeded || s.job == nil && chunk.StartTime < s.retryAt {
 		s.stopJob()
 		return
@@ -108,24 +103,22 @@ func (s *ladderStage) changeLayout(chunk *packagedChunk, isNeeded bool) {
 		s.startJob(chunk)
 	}
 	if s.job != nil {
-		s.job.WaitForPictures(getEndTime(&chunk.Chunk), s.layoutDeadline)
+		s.job.WaitForPictures(chunk.GetEndTime(), s.layoutDeadline)
 		if s.isOnAir = s.deriveLadder() && s.job.GetFailure() != transcode.ErrOpenGroups; s.isOnAir {
 			s.setProblem(nil)
 		}
 	}
 }
 
-func (s *ladderStage) startJob(chunk *packagedChunk) {
-	video, declared := chunk.Layout.GetSoleVideo(), s.current.declaration
-	if s.current.layout != chunk.Layout {
-		declared, _ = newDeclaration([]media.Chunk{chunk.Chunk}, s.options.Bitrates, auth.PeekPublishRight(s.options.Publisher.Token).Bitrate) // startEpoch reports an error
-	}
+func (s *ladderStage) startJob(chunk *broadcasting.Input) {
+	video := chunk.Layout.GetSoleVideo()
 	if s.audioBitrate = chunk.Layout.GetAudio().Bitrate; s.audioBitrate == 0 {
-		s.audioBitrate = max(typicalAudioBitrate, uint64(8*float64(chunk.GetAudioSize())/max(chunk.Duration, 200*time.Millisecond).Seconds()))
+		s.audioBitrate = max(broadcasting.TypicalAudioBitrate, uint64(8*float64(chunk.GetAudioSize())/max(chunk.Duration, 200*time.Millisecond).Seconds()))
 	}
 	plan, err := transcode.Plan{}, errors.New("the encoder has announced several video tracks")
 	if video != nil {
-		maxBitrate := (maxRungShare*float64(declared.renditions[len(declared.renditions)-1].Bitrate)-containerBitrate)/statedMargin - float64(s.audioBitrate)
+		peakBitrate := maxRungShare * float64(s.machine.GetSourceBitrate(&chunk.Chunk))
+		maxBitrate := broadcasting.RemoveStatedMargin(peakBitrate) - float64(s.audioBitrate)
 		plan, err = transcode.NewPlan(video, s.source.GetFrameInterval(video), uint64(max(maxBitrate, 0)))
 	}
 	var job *transcode.Job
@@ -172,15 +165,18 @@ func (s *ladderStage) findStopReason(now time.Duration) (mustStop bool, failure 
 	return now > s.demandedUntil, nil
 }
 
-func (s *ladderStage) advanceJob(chunk *packagedChunk) {
-	now, end := chunk.StartTime, getEndTime(&chunk.Chunk)
+func (s *ladderStage) advanceJob(chunk *broadcasting.Input) {
+	now, end := chunk.StartTime, chunk.GetEndTime()
 	mustStop, failure := s.findStopReason(now)
 	if s.isOnAir {
-		s.setProblem(failure) // the removal needs the directory, and may take long
+		s.setProblem(failure) // the removal needs the halls, and may take long
 	}
 	needsChange := s.deriveLadder() && mustStop == s.isOnAir
-	isSwitchable := s.prepareChange(needsChange, failure != nil, now) && chunk.Offset == 0 && chunk.Keyframe && len(s.backlog) == 0
-	if mustStop && (!s.isOnAir || isSwitchable && s.switchLadder(s.sourceLayout)) {
+	isSwitchable := s.prepareChange(needsChange, failure != nil, now) && chunk.Offset == 0 && chunk.Keyframe
+	if mustStop && (!s.isOnAir || isSwitchable) {
+		if isSwitchable {
+			s.isRequested = false // chunk has the source's layout, and takes the reservation
+		}
 		s.stopJob()
 		if failure != nil {
 			s.retryAt = now + failureBackoff
@@ -195,7 +191,8 @@ func (s *ladderStage) advanceJob(chunk *packagedChunk) {
 	pictures, isComplete := s.job.WaitForPictures(end, deadline)
 	if !s.isOnAir {
 		earlier := countPicturesBefore(pictures, now)
-		if len(pictures) > earlier && pictures[earlier][0].Keyframe && isSwitchable && s.switchLadder(s.ladder.layout) {
+		if len(pictures) > earlier && pictures[earlier][0].Keyframe && isSwitchable {
+			s.isRequested = false
 			s.job.Consume(earlier)
 			pictures, s.isOnAir = pictures[earlier:], true
 			s.setProblem(nil)
@@ -218,10 +215,11 @@ func (s *ladderStage) advanceJob(chunk *packagedChunk) {
 }
 
 // getDeadline returns when chunk is sent, with or without its transcoded pictures.
-func (s *ladderStage) getDeadline(chunk *packagedChunk) time.Time {
+func (s *ladderStage) getDeadline(chunk *broadcasting.Input) time.Time {
 	now := time.Now()
-	deadline := now.Add(max(chunk.packagedAt.Add(maxSourceDelay).Sub(now), s.clock.getDelay(getEndTime(&chunk.Chunk), now, s.options.Recorded)))
-	if s.isOnAir && s.current.layout != s.ladder.layout && s.layoutDeadline.After(deadline) && !chunk.EndsSegment() {
+	deadline := now.Add(max(chunk.PackagedAt.Add(maxSourceDelay).Sub(now), s.machine.GetDelay(now, &chunk.Chunk)))
+	isNewLayout := s.isOnAir && s.machine.GetLayout() != s.ladder.layout
+	if isNewLayout && s.layoutDeadline.After(deadline) && !chunk.EndsSegment() {
 		return s.layoutDeadline
 	}
 	return deadline
@@ -229,76 +227,38 @@ func (s *ladderStage) getDeadline(chunk *packagedChunk) time.Time {
 
 // prepareChange starts or cancels the reservation for a change, and reports whether it is held.
 func (s *ladderStage) prepareChange(isNeeded, hasFailed bool, now time.Duration) bool {
-	current := &s.current
-	if !isNeeded || s.change != nil && s.change.publisher != current.publisher {
+	if !isNeeded {
 		s.cancelChange()
-	}
-	if s.change == nil {
-		expectedLayout, next := s.sourceLayout, (*media.Layout)(nil)
-		if !isNeeded || now < s.retryAt || current.publisher == nil || current.progress.isLow.Load() {
-			return false
-		} else if s.isOnAir {
-			expectedLayout = s.ladder.layout
-		} else {
-			next = s.ladder.layout
-		}
-		if current.layout == expectedLayout {
-			s.change = startChange(s.openContext, current.publisher, current.replaceDerived(next).clamp(), hasFailed)
-		}
 		return false
 	}
-	select {
-	case <-s.change.done:
-	default:
-		return false
-	}
-	if err := s.change.err; err != nil {
-		s.change, s.retryAt = nil, now+retryDelay
-		if !s.isOnAir {
-			s.setProblem(fmt.Errorf("the cluster did not admit the renditions: %w", err))
+	if !s.isRequested {
+		present, next := s.sourceLayout, s.ladder.layout
+		if s.isOnAir {
+			present, next = next, present
 		}
+		s.requestedAt = time.Now()
+		isDue := now >= s.retryAt && s.machine.GetLayout() == present
+		s.isRequested = isDue && s.machine.RequestLayout(s.requestedAt, next, hasFailed)
 		return false
 	}
-	return true
-}
-
-func startChange(ctx context.Context, publisher epochPublisher, next declaration, isWithdrawal bool) *ladderChange {
-	prepare := publisher.PrepareLadder
-	if isWithdrawal {
-		prepare = publisher.PrepareWithdrawal
+	state := s.machine.GetLayoutState()
+	if state == client.LadderReady {
+		return s.machine.IsLayoutReady()
 	}
-	change := &ladderChange{publisher: publisher, declaration: next, done: make(chan struct{})}
-	ctx, change.cancel = context.WithTimeout(ctx, prepareTimeout)
-	go func(renditions []segment.Rendition) {
-		defer close(change.done)
-		defer change.cancel()
-		change.err = prepare(ctx, renditions)
-	}(next.renditions)
-	return change
+	isOverdue := time.Since(s.requestedAt) > prepareTimeout
+	if state == client.LadderNone || isOverdue {
+		s.cancelChange()
+		s.retryAt = now + retryDelay
+	}
+	if isOverdue && !s.isOnAir {
+		s.setProblem(errLadderRefused)
+	}
+	return false
 }
 
 func (s *ladderStage) cancelChange() {
-	if s.change != nil {
-		s.change.cancel()
-		<-s.change.done
-		s.change.publisher.CancelLadder()
-		s.change = nil
+	if s.isRequested {
+		s.isRequested = false
+		s.machine.CancelLayout()
 	}
-}
-
-// switchLadder makes the next chunk, which must have layout, start the prepared epoch. It reports whether it could.
-func (s *ladderStage) switchLadder(layout *media.Layout) bool {
-	current, next := &s.current, s.change.declaration
-	if err := current.publisher.SwitchLadder(); err != nil {
-		s.logger.Info("the change of ladder is postponed", "error", err)
-		s.cancelChange()
-		return false
-	}
-	s.change = nil
-	current.progress.renditionCount.Store(int64(len(next.renditions)))
-	s.discontinuityNumber++ // each index has another initialization segment
-	current.layout, current.declaration, current.usage = layout, next, usageWindow{}
-	s.resetLimiters()
-	s.logger.Info("changed the ladder", "epoch", current.publisher.Epoch(), "renditions", next.renditions)
-	return true
 }

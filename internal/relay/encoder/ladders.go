@@ -2,16 +2,14 @@ package encoder
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"sync"
-	"time"
 
-	"github.com/vokalo-live/vokalo/client"
 	"github.com/vokalo-live/vokalo/internal/media"
 	"github.com/vokalo-live/vokalo/internal/media/transcode"
+	"github.com/vokalo-live/vokalo/internal/relay/encoder/broadcasting"
 )
 
 // Ladders adds transcoded renditions to the one-rendition inputs of a process.
@@ -45,59 +43,15 @@ func (l *Ladders) setProblem(stage *ladderStage, err error) {
 	}
 }
 
-var errLadderQueued = errors.New("the cluster has no capacity for the transcoded renditions")
-
-// openUnlessLadderWaits returns errLadderQueued instead of waiting in the queue, if the epoch hasDerived renditions: its source alone may fit.
-func (b *broadcaster) openUnlessLadderWaits(options client.PublisherOptions, hasDerived bool) (epochPublisher, error) {
-	if !hasDerived {
-		return b.open(b.openContext, options)
-	}
-	ctx, cancel := context.WithCancelCause(b.openContext)
-	defer cancel(nil)
-	forwardEvent := options.OnEvent
-	options.OnEvent = func(event client.PublisherEvent) {
-		forwardEvent(event)
-		if event.Kind == client.PublisherQueued {
-			cancel(errLadderQueued)
-		}
-	}
-	publisher, err := b.open(ctx, options)
-	if err != nil && context.Cause(ctx) == errLadderQueued {
-		err = errLadderQueued
-	}
-	return publisher, err
-}
-
-// removeDerived gives up the current epoch, which is not open, and reduces its chunks to their source.
-func (b *broadcaster) removeDerived() {
-	b.refusedLayout, b.current.layout = b.current.layout, nil
-	for index := range b.backlog {
-		if chunk := &b.backlog[index]; chunk.Layout == b.refusedLayout {
-			chunk.Parts, chunk.Layout = chunk.Parts[chunk.Layout.DerivedCount:], chunk.Layout.Source
-		}
-	}
-	if b.discontinuityNumber != 0 {
-		b.discontinuityNumber++
-	}
-}
-
 // chunkQueueLength covers layoutWait, so that the input is read, and its pictures reach the transcoder, meanwhile.
 const chunkQueueLength = 16
-
-type packagedChunk struct {
-	media.Chunk
-	packagedAt     time.Time
-	isInputEnded   bool
-	isInputLost    bool
-	followsSilence bool // the input was silent since the previous chunk
-}
 
 // chunkSender takes an input's chunks to its broadcaster. With a transcoder it does so in a goroutine of its
 // own: a chunk's renditions may need later pictures of the input, which the caller must go on reading.
 type chunkSender struct {
 	*broadcaster
-	stage *ladderStage       // nil without Options.Ladders
-	queue chan packagedChunk // nil without a transcoder
+	stage *ladderStage            // nil without Options.Ladders
+	queue chan broadcasting.Input // nil without a transcoder
 	done  chan struct{}
 	err   error // set before done is closed
 }
@@ -112,7 +66,7 @@ func (b *broadcaster) startSender(ctx context.Context, packager *media.Packager)
 		return s
 	}
 	packager.OnPicture = s.stage.source.AddPicture
-	s.queue, s.done = make(chan packagedChunk, chunkQueueLength), make(chan struct{})
+	s.queue, s.done = make(chan broadcasting.Input, chunkQueueLength), make(chan struct{})
 	go func() {
 		defer close(s.done)
 		for chunk := range s.queue {
@@ -125,7 +79,7 @@ func (b *broadcaster) startSender(ctx context.Context, packager *media.Packager)
 }
 
 // sendChunk returns the error that ended the broadcast, which may be that of an earlier chunk.
-func (s *chunkSender) sendChunk(ctx context.Context, packaged packagedChunk) error {
+func (s *chunkSender) sendChunk(ctx context.Context, packaged broadcasting.Input) error {
 	if s.queue == nil {
 		return s.forwardChunk(ctx, packaged)
 	}
@@ -142,8 +96,7 @@ func (s *chunkSender) sendChunk(ctx context.Context, packaged packagedChunk) err
 	}
 }
 
-func (s *chunkSender) forwardChunk(ctx context.Context, chunk packagedChunk) error {
-	s.inputLost = chunk.isInputLost
+func (s *chunkSender) forwardChunk(ctx context.Context, chunk broadcasting.Input) error {
 	if s.stage != nil {
 		s.stage.extendChunk(&chunk)
 	}

@@ -97,7 +97,7 @@ func PublishLocalRTMP(ctx context.Context, address string, options Options) erro
 	}
 	options.Logger.Info("waiting for an encoder; any stream key is accepted", "server", "rtmp://"+listener.Addr().String()+"/live")
 	serveContext, stop := context.WithCancelCause(ctx)
-	options.stops, options.remainders = &stopGroup{ctx: serveContext}, new(remainderTable)
+	options.stops = &stopGroup{ctx: serveContext}
 	rtmp.Serve(serveContext, listener, func(ctx context.Context, _ string, source media.Source) error {
 		err := Publish(ctx, source, options)
 		options.Logger.Info("encoder left", "error", err)

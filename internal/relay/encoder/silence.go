@@ -101,7 +101,7 @@ func (s *watchedSource) deferInput(chunk *media.Chunk) {
 		deferrer.DeferInput(0)
 		return
 	}
-	size := getChunkSize(chunk) + 1
+	size := chunk.GetSize() + 1
 	deferrer.DeferInput(min(chunk.Duration-deferralMargin, chunk.Duration*maxDeferredSize/time.Duration(size), maxDeferral))
 }
 

@@ -168,7 +168,7 @@ func (s *spool) readBacklogs() (backlogs []client.Backlog) {
 		if err != nil {
 			s.logger.Warn("a spooled segment is lost", "file", entry.Name(), "error", err)
 			s.fileSizes[entry.Name()] = 0
-		} else if last := len(backlogs) - 1; last >= 0 && backlogs[last].Request.Grant == backlog.Request.Grant {
+		} else if last := len(backlogs) - 1; last >= 0 && isSameEpoch(&backlogs[last], &backlog) {
 			backlog.Segments = append(backlogs[last].Segments, backlog.Segments...)
 			backlogs[last] = backlog
 		} else {
@@ -176,6 +176,10 @@ func (s *spool) readBacklogs() (backlogs []client.Backlog) {
 		}
 	}
 	return backlogs
+}
+
+func isSameEpoch(a, b *client.Backlog) bool {
+	return a.Epoch == b.Epoch && a.Request.Grant == b.Request.Grant
 }
 
 // StartSpool stores the backlogs that an earlier process has left in directory, and keeps later ones there until ctx ends.

@@ -17,9 +17,10 @@ import (
 func newTestBacklog(stream string, epoch uint32, indexes ...uint32) client.Backlog {
 	broadcast := segment.Broadcast{Format: client.FormatFMP4, Renditions: []segment.Rendition{{Name: "360p", Bitrate: 500_000}}}
 	backlog := client.Backlog{
-		Request: wire.IngestRequest{Stream: stream, Token: "token", Grant: stream + string(rune('0'+epoch)), Ticket: "ticket", Broadcast: broadcast},
-		Epoch:   epoch, Relays: []string{LocalURL, "http://fallback"}, NextIndex: 100,
+		Request: wire.IngestRequest{Stream: stream, Token: "token", Grant: stream, Ticket: "ticket", Broadcast: broadcast},
+		Epoch:   epoch, Relays: []string{LocalURL, "http://fallback"},
 	}
+	backlog.Request.AcceptsRange = true
 	for _, index := range indexes {
 		backlog.Segments = append(backlog.Segments, publishing.BacklogSegment{Index: index, Chunks: [][]byte{{1, byte(index)}, {2}}})
 	}
@@ -65,7 +66,7 @@ func TestRecentSegmentIsNotSpooled(t *testing.T) {
 	if err := publisher.Write(client.Chunk{Duration: time.Second, Parts: [][]byte{{1}}}); err != nil {
 		t.Fatal(err)
 	}
-	if recent, all := publisher.ListBacklogs(time.Hour), publisher.ListBacklogs(0); len(recent) != 0 || len(all) != 1 || all[0].Segments[0].Index != 100 {
-		t.Errorf("the backlogs are %+v and %+v, expected none and one with segment 100", recent, all)
+	if recent, all := publisher.ListBacklogs(time.Hour), publisher.ListBacklogs(0); len(recent) != 0 || len(all) != 1 || len(all[0].Segments) != 1 {
+		t.Errorf("the backlogs are %+v and %+v, expected none and one with a segment", recent, all)
 	}
 }

@@ -45,7 +45,7 @@ func (b *broadcaster) finishAfterStopWindow(ctx context.Context) {
 		b.gate.disarm(true)
 	case <-window.Done():
 	}
-	if err := b.finish(true); err != nil && !isFenced(err) {
+	if err := b.closePublisher(true); err != nil && !isFenced(err) {
 		b.logger.Warn("a stopped broadcast did not end cleanly", "error", err)
 	}
 }

@@ -12,8 +12,6 @@ import (
 	"github.com/vokalo-live/vokalo/internal/media"
 )
 
-const ackPollInterval = 10 * time.Millisecond
-
 // storageLedger accounts for the media of one input that is not stored, over all its epochs.
 // Only its atomic fields are safe for concurrent use.
 type storageLedger struct {
@@ -42,7 +40,7 @@ func (l *storageLedger) estimateUnackedDuration() (sum time.Duration) {
 // waitForBufferSpace holds an input that can wait while the resend buffer is nearly full. It fails after options.AckTimeout.
 func (l *storageLedger) waitForBufferSpace(ctx context.Context, options *client.PublisherOptions) error {
 	limit, timeout := cmp.Or(options.ResendBuffer, client.DefaultResendBuffer)*5/6, cmp.Or(options.AckTimeout, client.DefaultAckTimeout)
-	for start := time.Now(); l.estimateUnackedDuration() > limit; time.Sleep(ackPollInterval) {
+	for start := time.Now(); l.estimateUnackedDuration() > limit; time.Sleep(pollInterval) {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		} else if time.Since(start) > timeout {
@@ -55,7 +53,7 @@ func (l *storageLedger) waitForBufferSpace(ctx context.Context, options *client.
 // waitForAcks returns once every segment is acknowledged or lost. A publisher that times out reports its segments as lost.
 func (l *storageLedger) waitForAcks() {
 	for l.unackedCount.Load() > 0 {
-		time.Sleep(ackPollInterval)
+		time.Sleep(pollInterval)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/vokalo-live/vokalo/client"
 	"github.com/vokalo-live/vokalo/internal/media"
 	"github.com/vokalo-live/vokalo/internal/media/clip"
+	"github.com/vokalo-live/vokalo/internal/relay/encoder/broadcasting"
 )
 
 func TestQueuedInputThatIsConfirmedIsStoredWhole(t *testing.T) {
@@ -34,7 +35,7 @@ func TestSlowReopenLosesNothing(t *testing.T) {
 
 func TestIncompleteRecordingIsAnError(t *testing.T) {
 	for expected, run := range map[string]*testRun{
-		"of media were dropped": {openDelay: maxBacklog + 10*time.Second, duration: 2 * maxBacklog},
+		"of media were dropped": {openDelay: broadcasting.MaxBacklog + 10*time.Second, duration: 2 * broadcasting.MaxBacklog},
 		"1 segments were not acknowledged": {settleSegment: func(index int, report func(client.PublisherEvent)) {
 			event := client.PublisherEvent{Kind: client.PublisherAcked}
 			if index == 3 {
@@ -90,7 +91,7 @@ func TestEncoderIsReleasedOnlyAfterItsPublisher(t *testing.T) {
 		adapter := Adapter{
 			Logger: slog.New(slog.DiscardHandler),
 			Admit:  func(string, string) (func(), error) { return func() { released <- time.Now() }, nil },
-			open: func(context.Context, client.PublisherOptions) (epochPublisher, error) {
+			open: func(context.Context, client.PublisherOptions) (showPublisher, error) {
 				return closeRecorder{ended: ended}, nil
 			},
 		}
@@ -119,39 +120,6 @@ func TestShutdownStoresWhatAnEncoderHasSent(t *testing.T) {
 	}
 }
 
-// detachedEpoch learns at supersededAt that it is superseded.
-type detachedEpoch struct {
-	closeRecorder
-	supersededAt time.Time
-}
-
-func (e detachedEpoch) Suspend(context.Context) error { return e.Err() }
-
-func (e detachedEpoch) Err() error {
-	if time.Now().Before(e.supersededAt) {
-		return nil
-	}
-	return client.ErrSuperseded
-}
-
-func TestReopenWaitsUntilADetachedPublisherLearnsOfATakeover(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		source, openCount := &testRun{start: time.Now(), duration: runDuration, modify: padVideo(5*time.Second, 5_000_000)}, 0
-		source.loop, _ = clip.NewLoop()
-		options := Options{Bitrates: []uint64{300_000}, Logger: slog.New(slog.DiscardHandler)}
-		err := publishThrough(t.Context(), source, options, func(_ context.Context, options client.PublisherOptions) (epochPublisher, error) {
-			if openCount++; openCount > 1 {
-				return nil, errors.New("the broadcast was reopened")
-			}
-			options.OnEvent(client.PublisherEvent{Kind: client.PublisherDisconnected})
-			return detachedEpoch{supersededAt: source.start.Add(7 * time.Second)}, nil
-		})
-		if err != client.ErrSuperseded {
-			t.Errorf("error is %v, expected %v", err, client.ErrSuperseded)
-		}
-	})
-}
-
 func TestOnlyOpenConnectionsCountTowardsTheStreamLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const limit = 32
@@ -159,7 +127,7 @@ func TestOnlyOpenConnectionsCountTowardsTheStreamLimit(t *testing.T) {
 		adapter := Adapter{
 			Logger: slog.New(slog.DiscardHandler),
 			Admit:  func(string, string) (func(), error) { return func() {}, nil },
-			open: func(context.Context, client.PublisherOptions) (epochPublisher, error) {
+			open: func(context.Context, client.PublisherOptions) (showPublisher, error) {
 				return closeRecorder{ended: ended}, nil
 			},
 		}

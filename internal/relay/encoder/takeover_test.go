@@ -8,9 +8,11 @@ import (
 	"github.com/vokalo-live/vokalo/internal/media"
 )
 
-func sumStoredDuration(e *fakeEpoch) (sum time.Duration) {
-	for _, stored := range e.segments {
-		sum += stored.Duration
+func (r *testRun) sumStoredDuration() (sum time.Duration) {
+	for _, epoch := range r.epochs {
+		for _, stored := range epoch.segments {
+			sum += stored.Duration
+		}
 	}
 	return sum
 }
@@ -27,8 +29,8 @@ func TestInputThatEndedBeforeATakeoverIsStoredWhole(t *testing.T) {
 		}},
 	} {
 		err := run.publish(t)
-		if stored := sumStoredDuration(run.epochs[0]); err != client.ErrSuperseded || len(run.epochs) != 1 || (stored-runDuration).Abs() > 50*time.Millisecond {
-			t.Errorf("%s: got error %v, %d epochs and %v stored; expected ErrSuperseded, 1 and %v", name, err, len(run.epochs), stored, runDuration)
+		if stored := run.sumStoredDuration(); err != client.ErrSuperseded || (stored-runDuration).Abs() > 50*time.Millisecond {
+			t.Errorf("%s: got error %v, and %v stored; expected ErrSuperseded and %v", name, err, stored, runDuration)
 		}
 	}
 }
@@ -38,7 +40,7 @@ func TestRunningInputStopsAfterATakeover(t *testing.T) {
 	for name, modify := range map[string]func(*media.Sample) (time.Duration, error){"steady": nil, "outgrown": padVideo(supersededAt+100*time.Millisecond, 20_000_000)} {
 		run := &testRun{supersededAt: supersededAt, modify: modify}
 		err := run.publish(t)
-		if stored := sumStoredDuration(run.epochs[0]); err != client.ErrSuperseded || len(run.epochs) != 1 || stored > supersededAt || run.elapsed > supersededAt+time.Second {
+		if stored := run.sumStoredDuration(); err != client.ErrSuperseded || len(run.epochs) != 1 || stored > supersededAt || run.elapsed > supersededAt+time.Second {
 			t.Errorf("%s: got error %v after %v, %d epochs and %v stored; expected ErrSuperseded within 1 s, 1 and nothing later", name, err, run.elapsed, len(run.epochs), stored)
 		}
 	}

@@ -1,4 +1,4 @@
-package encoder
+package broadcasting
 
 import "time"
 
@@ -50,6 +50,21 @@ type captureClock struct {
 
 	paceOrigin time.Time // the real time of decode time 0 for pacing; zero during the first segment
 	paceStart  time.Duration
+}
+
+// addChunk follows the arrival of input. A recording is read ahead, and counts as captured when it is due, which is now.
+func (c *captureClock) addChunk(now time.Time, input *Input, isRecorded bool) {
+	end, arrivedAt := input.GetEndTime(), input.PackagedAt
+	if isRecorded {
+		arrivedAt = now
+		if lag := now.Sub(c.paceOrigin) - end; !c.paceOrigin.IsZero() && lag > maxLag {
+			c.postponeInput(lag)
+		}
+	}
+	c.addArrival(end, arrivedAt, input.FollowsSilence)
+	if c.paceOrigin.IsZero() && input.EndsSegment() {
+		c.startPacing(end, now)
+	}
 }
 
 // addArrival records that media up to end arrived at now. followsSilence: nothing had arrived for longer than usual.

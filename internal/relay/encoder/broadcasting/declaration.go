@@ -1,11 +1,9 @@
-package encoder
+package broadcasting
 
 import (
 	"cmp"
 	"math"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/media"
@@ -19,7 +17,8 @@ const (
 	measuredMargin = 1.5
 	// containerBitrate covers the boxes of one segment at 60 frames per second.
 	containerBitrate = 32_000
-	minBitrate       = 96_000
+	// MinBitrate is the lowest that is declared.
+	MinBitrate = 96_000
 
 	// An encoder that states no bitrate is expected to need referenceBitrate for 720p at 30 frames per second.
 	// H.264's need grows more slowly than the pixel count, and than the frame rate. See journal/stock-encoders.md.
@@ -28,29 +27,14 @@ const (
 	referenceFrameRate  = 30
 	pixelCountExponent  = 0.75
 	frameRateExponent   = 0.6
-	typicalAudioBitrate = 160_000
+	// TypicalAudioBitrate is assumed for audio that states none.
+	TypicalAudioBitrate = 160_000
 )
-
-// ParseBitrates parses peak bitrates in bit/s, such as "3000k" or "700k,1.5M,3M":
-// one for each rendition, from the smallest picture to the largest.
-func ParseBitrates(text string) (bitrates []uint64, err error) {
-	if text == "" {
-		return nil, nil
-	}
-	for field := range strings.SplitSeq(text, ",") {
-		value, err := strconv.ParseFloat(strings.NewReplacer("k", "e3", "M", "e6").Replace(field), 64)
-		if err != nil || !(value >= minBitrate && value <= segment.MaxBitrate) || len(bitrates) == segment.MaxRenditions {
-			return nil, media.NewInputError("bitrate must list 1 to %d values from %dk to %dM, such as 700k,3M", segment.MaxRenditions, minBitrate/1000, segment.MaxBitrate/1_000_000)
-		}
-		bitrates = append(bitrates, uint64(value))
-	}
-	return bitrates, nil
-}
 
 // measureBitrates returns the bit/s of each rendition of one segment. A short segment counts as one second.
 func measureBitrates(chunks []media.Chunk) []float64 {
 	last := &chunks[len(chunks)-1]
-	seconds := max(last.Offset+last.Duration, time.Second).Seconds()
+	seconds := max(last.GetEndTime()-chunks[0].StartTime, time.Second).Seconds()
 	bitrates := make([]float64, len(last.Parts))
 	for _, chunk := range chunks {
 		for index, part := range chunk.OmitRepeatedSizes().Parts {
@@ -65,7 +49,7 @@ func measureBitrates(chunks []media.Chunk) []float64 {
 func estimateBitrate(rendition segment.Rendition, frameRate float64) uint64 {
 	pixelRatio := float64(rendition.Width) * float64(rendition.Height) / referencePixelCount
 	video := referenceBitrate * math.Pow(pixelRatio, pixelCountExponent) * math.Pow(max(frameRate/referenceFrameRate, 1), frameRateExponent)
-	return uint64(video) + typicalAudioBitrate + containerBitrate
+	return uint64(video) + TypicalAudioBitrate + containerBitrate
 }
 
 // measureFrameRate returns the pictures per second of one rendition of a segment, or 0 if it has under two.
@@ -98,13 +82,14 @@ func addStatedMargin(bitrate uint64) uint64 {
 
 func (d declaration) newLimiter() wire.BitrateLimiter { return wire.NewBitrateLimiter(d.renditions) }
 
-// newLimitLimiter returns the limiter of the highest declaration that d can be raised to.
-func (d declaration) newLimitLimiter() wire.BitrateLimiter {
-	renditions := slices.Clone(d.renditions)
-	for index := range renditions {
-		renditions[index].Bitrate = d.limit
-	}
-	return wire.NewBitrateLimiter(renditions)
+// RemoveStatedMargin returns the average bit/s for which peakBitrate would be declared.
+func RemoveStatedMargin(peakBitrate float64) float64 {
+	return (peakBitrate - containerBitrate) / statedMargin
+}
+
+// NewDerivedLimiter returns the limiter of only the transcoded renditions of layout.
+func NewDerivedLimiter(layout *media.Layout) wire.BitrateLimiter {
+	return declaration{}.replaceDerived(layout).newLimiter()
 }
 
 // replaceDerived returns d with the transcoded renditions of layout, or with none if layout is nil.
@@ -157,7 +142,7 @@ func newDeclaration(firstSegment []media.Chunk, overrides []uint64, tokenBitrate
 // ffmpeg states only its first track's. The others encode the same scene, and so use a similar share of theirs.
 func findStatedRatio(renditions []segment.Rendition, measuredBitrates []float64) (ratio float64) {
 	for index, rendition := range renditions {
-		ratio = max(ratio, float64(rendition.Bitrate)/max(measuredBitrates[index], minBitrate))
+		ratio = max(ratio, float64(rendition.Bitrate)/max(measuredBitrates[index], MinBitrate))
 	}
 	return ratio
 }
@@ -190,7 +175,7 @@ func (d declaration) lower(peaks []float64) (lowered declaration, isWorthwhile b
 
 // clamp keeps the bitrates within the limits and ascending, in place and without reordering the renditions.
 func (d declaration) clamp() declaration {
-	floor := uint64(minBitrate)
+	floor := uint64(MinBitrate)
 	for index := range d.renditions {
 		floor = min(max(d.renditions[index].Bitrate, floor), d.limit)
 		d.renditions[index].Bitrate = floor

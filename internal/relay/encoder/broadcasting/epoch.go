@@ -1,0 +1,77 @@
+package broadcasting
+
+import (
+	"github.com/vokalo-live/vokalo/internal/media"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+// After a still picture the packager sends its group of pictures again. Those bytes are not the encoder's, so they
+// neither raise its declaration nor count towards its token's bitrate. If they exhaust the gateway's burst allowance,
+// the broadcast continues in another epoch with the same declaration, which is never refused for capacity.
+
+// epochState says whether an epoch takes further chunks, and otherwise why not.
+type epochState uint8
+
+const (
+	epochOpen          epochState = iota
+	epochLayoutChanged            // a chunk has other codec parameters or renditions
+	epochBitrateExceeded
+	epochBurstExhausted // only by repeated pictures
+)
+
+func (s epochState) String() string {
+	return [...]string{
+		"the stream stayed far below its declared bitrate", "new codec parameters or renditions",
+		"the stream outgrew its declared bitrate", "the pictures that follow a still picture need another burst",
+	}[s]
+}
+
+// epoch is what one epoch has declared, and how much of that it has used.
+type epoch struct {
+	layout *media.Layout
+	declaration
+	state epochState
+	usage usageWindow
+	// limiter is the gateway's. inputLimiter is the same without repeated pictures, since the declaration was made.
+	limiter, inputLimiter wire.BitrateLimiter
+	hasChunk              bool
+	// splitChunks are those that it has taken of the segment which it could not finish.
+	splitChunks []media.Chunk
+}
+
+func newEpoch(layout *media.Layout, declared declaration) epoch {
+	return epoch{layout: layout, declaration: declared, limiter: declared.newLimiter(), inputLimiter: declared.newLimiter()}
+}
+
+// chargeChunk reports whether e takes chunk. Once it has refused one, it takes no other.
+func (e *epoch) chargeChunk(chunk *media.Chunk) bool {
+	if e.state == epochOpen && chunk.Layout != e.layout {
+		e.state = epochLayoutChanged
+	}
+	if e.state != epochOpen {
+		return false
+	}
+	inputLimiter := e.inputLimiter
+	fitsInput := inputLimiter.Charge(chunk.OmitRepeatedSizes()) == nil
+	switch {
+	case e.limiter.Charge(&chunk.Chunk) == nil:
+		e.inputLimiter, e.hasChunk = inputLimiter, true
+	case fitsInput && e.hasChunk:
+		e.state = epochBurstExhausted
+	default:
+		e.state = epochBitrateExceeded
+		if !e.hasChunk { // no epoch of this declaration would take it
+			chunk.RepeatedSizes = nil
+		}
+	}
+	return e.state == epochOpen
+}
+
+// GetBurstSize is media.Packager.GetBurstSize.
+func (m *Machine) GetBurstSize(renditionIndex int) int {
+	renditions := m.current.renditions[m.current.derivedCount:]
+	if renditionIndex >= len(renditions) {
+		return 0
+	}
+	return int(float64(renditions[renditionIndex].Bitrate) / 8 * wire.IngestBurst.Seconds())
+}

@@ -1,0 +1,59 @@
+package broadcasting
+
+import (
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/clientcore/publishing"
+	"github.com/vokalo-live/vokalo/internal/media"
+)
+
+const (
+	// usageWindowDuration is how long a stream must stay far below its declaration before that is lowered.
+	usageWindowDuration = time.Minute
+	// loweringBackoff follows an attempt that was refused, or not answered within loweringTimeout.
+	loweringTimeout, loweringBackoff = 5 * time.Second, 5 * time.Minute
+)
+
+// usageWindow holds the peak bit/s of each rendition over a span of media time.
+type usageWindow struct {
+	peaks    []float64
+	duration time.Duration // negative during a backoff
+}
+
+func (w *usageWindow) addSegment(chunks []media.Chunk) {
+	bitrates, last := measureBitrates(chunks), &chunks[len(chunks)-1]
+	for index, peak := range w.peaks {
+		bitrates[index] = max(bitrates[index], peak)
+	}
+	w.peaks, w.duration = bitrates, w.duration+last.Offset+last.Duration
+}
+
+// advanceLowering releases a reservation that has stayed far above what is sent. It is called before each chunk.
+// Unlike a raise, this is optional, so the current epoch continues unless the next is admitted at once.
+func (m *Machine) advanceLowering(now time.Time, chunk *media.Chunk) error {
+	current := &m.current
+	if m.sentCount > 0 || m.isInputEnded || current.state != epochOpen || chunk.Layout != current.layout {
+		return nil
+	}
+	if m.next == nil && current.usage.duration >= usageWindowDuration {
+		lowered, isWorthwhile := current.lower(current.usage.peaks)
+		if current.usage = (usageWindow{}); !isWorthwhile {
+			return nil
+		}
+		return m.requestEpoch(now, newEpoch(current.layout, lowered), changeLowering, false)
+	}
+	if m.next == nil || m.next.kind != changeLowering {
+		return nil
+	}
+	status := m.publisher.GetStatus()
+	if status.Ladder == publishing.LadderReady && status.CanSwitch {
+		_, err := m.switchEpoch()
+		return err
+	}
+	if status.Ladder != publishing.LadderPending || now.Sub(m.next.requestedAt) > loweringTimeout {
+		m.config.Logger.Info("keeping a declaration far above the stream's bitrate, since no new epoch was admitted")
+		m.cancelRequest()
+		current.usage.duration = -loweringBackoff
+	}
+	return nil
+}
