@@ -56,6 +56,8 @@ const (
 type Status struct {
 	// Epoch takes the next chunk. It is 0 while it waits for a grant.
 	Epoch uint32
+	// LastEpoch ends the range of its grant. A change after that epoch needs the directory.
+	LastEpoch uint32
 	// FirstNumber and FirstDiscontinuity are those of its wire.IngestSession.
 	FirstNumber, FirstDiscontinuity uint64
 
@@ -71,7 +73,7 @@ func (s *Show) GetStatus(now time.Duration) Status {
 	status := Status{
 		Epoch: s.GetEpoch(), FirstNumber: s.GetFirstNumber(), FirstDiscontinuity: s.GetFirstDiscontinuity(),
 		IsAdmitted: s.current.isAccepted(), Ladder: s.getLadderState(), CanSwitch: s.canSwitch(now),
-		IsStoring: s.isStoring,
+		IsStoring: s.isStoring, LastEpoch: max(s.current.lastEpoch, s.GetEpoch()),
 	}
 	if s.refusal != nil {
 		status.Err = s.refusal

@@ -223,9 +223,10 @@ func isFinal(refusal *wire.Refusal) bool {
 }
 
 func (m *Machine) handleRefusal(now time.Duration, attempt *Connection, refusal *wire.Refusal) {
-	// Release 0001eadc opens only the first epoch of a grant, and answers 401 to the others unless they resume.
-	mayLackRanges := m.isLaterEpoch() && refusal.Code == wire.CodeUnauthorized
-	if attempt.Request.IsBackfill && (mayLackRanges || refusal.Code == wire.CodeBadRequest) { // 400 is from 5e76e0c
+	// Release 0001eadc opens only the first epoch of a grant. Its gateway answers 401 to the others, and its origin 400.
+	isBadRequest := refusal.Code == wire.CodeBadRequest
+	mayLackRanges := m.isLaterEpoch() && (isBadRequest || refusal.Code == wire.CodeUnauthorized)
+	if attempt.Request.IsBackfill && (mayLackRanges || isBadRequest) { // release 5e76e0c answers 400 to any backfill
 		m.failAttempt(now, attempt, refusal)
 		return
 	}

@@ -49,17 +49,18 @@ func (t *Tracker) SelectEpochCount(replicated *state.State, request *protocol.Op
 }
 
 // supportsEpochRanges reports whether every replica and every origin does. An origin of the previous release would end
-// a broadcast at the second epoch of its grant.
+// a broadcast at the second epoch of its grant. One that is down is taken to be as it was at the last range.
 func (t *Tracker) supportsEpochRanges(replicated *state.State) bool {
-	if replicated.HasEpochRanges {
-		return true
-	}
 	originCount := 0
 	for _, node := range replicated.Nodes {
 		if node.Role != topology.RoleOrigin {
 			continue
 		}
-		if session := t.GetSession(node); session == nil || !session.Report.AcceptsEpochRanges {
+		isSupported := replicated.HasEpochRanges
+		if session := t.GetSession(node); session != nil && session.Reported {
+			isSupported = session.Report.AcceptsEpochRanges
+		}
+		if !isSupported {
 			return false
 		}
 		originCount++

@@ -50,6 +50,10 @@ func TestRangesWaitForEveryOriginAndOutlastTheLeader(t *testing.T) {
 	if count := f.tracker.SelectEpochCount(f.state, &protocol.OpenRequest{Stream: "shop"}, f.now); count != 0 {
 		t.Errorf("a broadcaster that asks for no range gets %d epochs", count)
 	}
+	f.tracker.RecordHeartbeat(f.state.Nodes[topology.Halls[0]], 0, topology.Report{}, true, f.now)
+	if count := f.requestRange("shop"); count != 1 {
+		t.Errorf("a grant has %d epochs after an origin's rollback, expected 1", count)
+	}
 }
 
 func TestFloodOfGrantsGetsFewRanges(t *testing.T) {

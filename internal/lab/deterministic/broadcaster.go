@@ -26,6 +26,7 @@ type broadcaster struct {
 	record  *verify.Broadcaster
 	machine *publishing.Show
 	encoder *stockEncoder // nil for a native broadcaster
+	input   *encoderInput // likewise
 
 	gatewayService, encoderService service
 
@@ -103,6 +104,9 @@ func (sim *simulation) scheduleBroadcast(planned *demand.Broadcaster, start time
 		b.process.AfterEvent, b.captureTimer = b.finishEvent, b.process.NewTimer(b.captureChunk)
 		b.timer = b.process.NewTimer(func() { b.machine.Advance(sim.Now()) })
 		b.timer.Set(sim.Now())
+		if encoder != nil {
+			b.input = startEncoderInput(b, request.Broadcast.Renditions)
+		}
 		b.process.After(planned.End-sim.Now(), b.startClosing)
 	})
 }
@@ -121,6 +125,18 @@ func (b *broadcaster) applyEffects() {
 }
 
 func (b *broadcaster) captureChunk() {
+	if b.input != nil {
+		b.input.addDueChunks()
+		return
+	}
+	if err := b.writeChunk(0); err != nil {
+		b.sim.addError(b.planned.Name, err)
+	}
+	b.captureTimer.Set(b.captureStart + b.sim.scenario.Broadcasters.GetShape().GetStart(b.chunkIndex+1))
+}
+
+// writeChunk writes the next chunk of the scenario's shape, as one whose capture ended at least minAge ago.
+func (b *broadcaster) writeChunk(minAge time.Duration) error {
 	s := b.sim.scenario
 	shape, position := s.Broadcasters.GetShape(), b.chunkIndex
 	sequence, _ := b.machine.GetPosition()
@@ -141,16 +157,15 @@ func (b *broadcaster) captureChunk() {
 		b.record.RecordRenditionCount(b.sim.Now(), len(b.machine.GetRenditions()))
 		b.captureStart, b.chunkIndex, b.sim.isOnAir[b.planned.ID] = captureEnd, 0, captureEnd < b.planned.End
 	}
-	if err := b.machine.Write(b.sim.Now(), captureEnd, chunk); err != nil {
-		b.sim.addError(b.planned.Name, err)
-	}
-	b.captureTimer.Set(b.captureStart + shape.GetStart(b.chunkIndex+1))
+	return b.machine.Write(b.sim.Now(), min(captureEnd, b.sim.Now()-minAge), chunk)
 }
 
 func (b *broadcaster) startClosing() {
 	b.isClosing, b.hasStopped = true, !b.isAdmitted
 	b.captureTimer.Set(model.Never)
-	if b.isAdmitted {
+	if b.isAdmitted && b.input != nil {
+		b.input.endInput()
+	} else if b.isAdmitted {
 		b.machine.End(b.sim.Now())
 	}
 }
@@ -162,6 +177,8 @@ func (b *broadcaster) finishEvent() {
 	}
 	if b.isOffAir {
 		b.followBackfill()
+	} else if b.input != nil {
+		b.input.advance()
 	}
 	b.writable = slices.DeleteFunc(b.writable, (*broadcasterConnection).writeOutput)
 	b.timer.Set(b.machine.GetDeadline())
@@ -254,7 +271,9 @@ func (b *broadcaster) OnConnect(relay, cause string) {
 	b.recordAccept(relay)
 	if !b.isAdmitted {
 		b.isAdmitted, b.admittedAt, b.captureStart = true, now, now.Truncate(time.Microsecond)
-		b.captureTimer.Set(b.captureStart + b.sim.scenario.Broadcasters.GetShape().GetStart(1))
+		if b.input == nil {
+			b.captureTimer.Set(b.captureStart + b.sim.scenario.Broadcasters.GetShape().GetStart(1))
+		}
 	}
 }
 
@@ -294,7 +313,7 @@ func (b *broadcaster) OnLoss(_ string, epoch uint32, indexes wire.IndexRanges) {
 	b.checkLoss(epoch, indexes)
 }
 
-// OnLadderReady and OnLadderLost follow only PrepareLadder, which a simulated broadcaster does not call.
+// OnLadderReady and OnLadderLost need no action: a stock encoder's machine reads the status.
 func (b *broadcaster) OnLadderReady()             {}
 func (b *broadcaster) OnLadderLost(*wire.Refusal) {}
 

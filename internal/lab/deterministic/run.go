@@ -52,6 +52,8 @@ type Conditions struct {
 	SendBufferSize int
 	// StockEncoderShare of the unnamed channels come from a stock encoder at an edge.
 	StockEncoderShare float64
+	// ResolutionSegmentCount, unless 0, is the number of segments after which a stock encoder changes its resolution.
+	ResolutionSegmentCount int
 	// Loads, unless zero, limits shared links that the scenario does not.
 	Loads SharedLoads
 }

@@ -19,6 +19,8 @@ type Statistics struct {
 	RequestCount                                int
 	ViewerHandoffCount, BroadcasterHandoffCount int
 	LaunchCount                                 int
+	// ResolutionChangeCount counts those of stock encoders.
+	ResolutionChangeCount int
 	// PartialWriteCount counts the writes to viewers that a send buffer did not take whole.
 	PartialWriteCount int
 	// SlowestDrain is the longest time that a relay spent in one drain, in whole seconds.

@@ -27,7 +27,7 @@ def check_cues(cluster: Cluster) -> tuple[bool, str]:
         connection.request("POST", f"/v1/streams/{stream}/cues", '{"title":"Red mug"}', {"Authorization": f"Bearer {publish_token}"})
         status = connection.getresponse().status
         encoder.wait()
-        recording = fetch_url(f"{cluster.get_stream_url(stream)}/broadcasts/2/video.mp4?token={replay_token}")
+        recording = fetch_url(f"{cluster.get_stream_url(stream)}/broadcasts/257/video.mp4?token={replay_token}")
         if recording.status == 200:
             results.append((status, b"Red mug" in recording.body))
 

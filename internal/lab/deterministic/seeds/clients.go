@@ -29,6 +29,7 @@ func addClientKinds(s *scenario.Scenario, conditions *deterministic.Conditions) 
 	conditions.StockEncoderShare = drawChoice(random, 0, 0.5)
 	// The buffer takes part of the largest segment, and enough to carry its rate over the longest round trip.
 	conditions.SendBufferSize = drawChoice(random, 0, s.GetSegmentBytes(len(s.Renditions)-1)*3/4)
+	conditions.ResolutionSegmentCount = drawChoice(random, 0, 7, 20)
 }
 
 func addHLSPlayers(s *scenario.Scenario) {
