@@ -53,12 +53,41 @@ func (t *track) sumExcessSize() float64 {
 	return size
 }
 
-// findKeyframeTime returns the decode time from which a repeat of t.keyframe stays within one burst.
+// getLargestRepeatSize returns the bytes of the largest chunk that repeats one picture of t, which is in the layout.
+// Such a chunk may be too short to gain anything from its duration.
+func (p *Packager) getLargestRepeatSize(t *track) int {
+	return len(p.layout.inits[p.findRenditionIndex(t)]) + max(len(t.keyframe.Data), t.group.largestSize)
+}
+
+// listNeededBurstSizes returns Chunk.NeededBurstSizes.
+func (p *Packager) listNeededBurstSizes() (sizes []int) {
+	for index, tracks := range p.layout.tracks {
+		t := tracks[0]
+		burstSize := int(p.getBurstSize(t))
+		if burstSize == 0 || t.keyframe.Data == nil || (t.frozen == nil && !p.hasStopped(t)) {
+			continue
+		}
+		// The repeated keyframe may still count when the group follows it.
+		neededSize := max(p.getLargestRepeatSize(t), (len(t.keyframe.Data)+t.group.size)/maxBurstCount)
+		if neededSize <= burstSize {
+			continue
+		} else if sizes == nil {
+			sizes = make([]int, len(p.layout.tracks))
+		}
+		sizes[index] = neededSize
+	}
+	return sizes
+}
+
+// findKeyframeTime returns the decode time from which a repeat of t.keyframe stays within one burst, or noTime if a
+// repeat of some picture of its group never would.
 func (p *Packager) findKeyframeTime(t *track) time.Duration {
 	burstSize := p.getBurstSize(t)
 	if burstSize == 0 {
 		return p.planner.start
+	} else if float64(p.getLargestRepeatSize(t)) > burstSize {
+		return noTime
 	}
-	overflowSize := max(t.sumExcessSize()+min(float64(len(t.keyframe.Data)), burstSize)-burstSize, 0)
+	overflowSize := max(t.sumExcessSize()+float64(len(t.keyframe.Data))-burstSize, 0)
 	return p.planner.start + time.Duration(overflowSize/(videoShare*burstSize)*float64(burstDuration)).Truncate(time.Microsecond)
 }

@@ -26,6 +26,9 @@ type Chunk struct {
 	StartTime time.Duration // on the decode timeline, which starts at 0 and has no gaps
 	// RepeatedSizes has, for each rendition of the input, the bytes of the pictures that are sent again. It is nil if there are none.
 	RepeatedSizes []int
+	// NeededBurstSizes is nil unless video has stopped, and the pictures to repeat do not fit Packager.GetBurstSize. It
+	// then has, for each rendition of the input, the burst size at which they would.
+	NeededBurstSizes []int
 
 	context *chunkContext // nil unless Packager.OnPicture is set
 }
@@ -412,7 +415,7 @@ func (p *Packager) buildChunk(end time.Duration, cut bool) Chunk {
 	for index := range p.layout.tracks {
 		chunk.Parts = append(chunk.Parts, p.buildPart(index, &chunk))
 	}
-	chunk.RepeatedSizes = p.sumRepeatedSizes()
+	chunk.RepeatedSizes, chunk.NeededBurstSizes = p.sumRepeatedSizes(), p.listNeededBurstSizes()
 	p.chargeChunk(&chunk)
 	if chunk.Offset == 0 {
 		p.SequenceNumber++

@@ -17,6 +17,8 @@ const (
 type pictureGroup struct {
 	pictures []Sample
 	size     int
+	// largestSize is that of one picture.
+	largestSize int
 	// keyframeTime is the decode time of the latest keyframe, and keyframeInterval the time since the one before it, or 0.
 	keyframeTime, keyframeInterval time.Duration
 	hasKeyframe                    bool
@@ -25,6 +27,7 @@ type pictureGroup struct {
 func (g *pictureGroup) discardPictures() {
 	clear(g.pictures)
 	g.pictures, g.size = g.pictures[:0], 0
+	g.largestSize = 0
 }
 
 func (g *pictureGroup) addPicture(picture *Sample) {
@@ -51,6 +54,7 @@ func (g *pictureGroup) extendPicture(data []byte) {
 }
 
 func (g *pictureGroup) addSize(size int) {
+	g.largestSize = max(g.largestSize, len(g.pictures[len(g.pictures)-1].Data))
 	if g.size += size; g.size > maxGroupSize || len(g.pictures) > maxGroupPictureCount {
 		g.discardPictures()
 	}

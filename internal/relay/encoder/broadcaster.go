@@ -79,6 +79,9 @@ func (b *broadcaster) addChunk(ctx context.Context, input broadcasting.Input) er
 	if err := b.machine.AddChunk(addedAt, input); err != nil {
 		return err
 	}
+	if err := b.waitWhile(b.machine.IsBorrowing); err != nil {
+		return err
+	}
 	isAheadAndConfirmed := delay > 0 && b.options.ConfirmsStorage
 	switch {
 	case b.options.Recorded:

@@ -77,3 +77,55 @@ func TestRepeatedStillPicturesStayWithinTheBitrate(t *testing.T) {
 		}
 	}
 }
+
+// newLongGroupRun returns an RTMP input near its bitrate, whose still picture comes 7 s after its keyframe.
+// Its video is the clip at an eighth of its speed.
+func newLongGroupRun(bitrate uint64) *testRun {
+	const slowdown, stillStart, stillLength = 8, 15 * time.Second, 1400 * time.Millisecond
+	run := &testRun{options: Options{Bitrates: []uint64{bitrate}, ConfirmsStorage: true}, duration: 40 * time.Second}
+	loop, _ := clip.NewLoop()
+	for sample, _ := loop.ReadSample(); sample.DecodeTime < run.duration+time.Second; sample, _ = loop.ReadSample() {
+		if sample.Duration = 0; sample.Config.Kind == media.Video {
+			sample.Data = slices.Concat(sample.Data, make([]byte, bitrate*8/10/8*slowdown/30))
+			if sample.DecodeTime *= slowdown; sample.DecodeTime >= stillStart {
+				sample.DecodeTime += stillLength
+			}
+		}
+		run.samples = append(run.samples, sample)
+	}
+	slices.SortStableFunc(run.samples, func(a, b media.Sample) int { return cmp.Compare(a.DecodeTime, b.DecodeTime) })
+	return run
+}
+
+func TestLongGroupBorrowsAHigherBitrateAndReturnsIt(t *testing.T) {
+	const bitrate = 2_000_000
+	run := newLongGroupRun(bitrate)
+	run.openDelay = 50 * time.Millisecond
+	err := run.publish(t) // a dropped picture is an error
+	bitrates := run.listBitrates()
+	if highest := slices.Max(bitrates); err != nil || highest == bitrate || highest > 5*bitrate/2 || bitrates[len(bitrates)-1] != bitrate {
+		t.Errorf("declared %v bit/s with error %v, expected a raise to at most 2.5 times %d, and a return", bitrates, err, bitrate)
+	}
+}
+
+func TestLongGroupStaysOnAirIfNoHigherBitrateIsAdmitted(t *testing.T) {
+	const bitrate = 2_000_000
+	full, capped := newLongGroupRun(bitrate), newLongGroupRun(bitrate)
+	full.isFull, capped.options.Publisher.Token = true, formatToken(bitrate)
+	for _, run := range []*testRun{full, capped} {
+		run.options.ConfirmsStorage = false
+		run.requireContinuity(t, 1)
+	}
+}
+
+func TestKeyframeAboveOneBurstDoesNotEndACappedBroadcast(t *testing.T) {
+	const bitrate, burstSize = 2_000_000, 500_000
+	run := newStillPictureRun(bitrate, 0, 0)
+	run.options.Publisher.Token = formatToken(bitrate)
+	for index := range run.samples {
+		if sample := &run.samples[index]; sample.Config.Kind == media.Video && sample.DecodeTime.Round(time.Millisecond) == 4*time.Second {
+			sample.Data = slices.Concat(sample.Data, make([]byte, burstSize*103/100-len(sample.Data)))
+		}
+	}
+	run.requireContinuity(t, 1) // a dropped picture is an error
+}

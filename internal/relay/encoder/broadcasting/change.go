@@ -18,9 +18,10 @@ import (
 type changeKind uint8
 
 const (
-	changeForced   changeKind = iota // the next chunk does not fit the current epoch
-	changeLowering                   // see advanceLowering
-	changeLayout                     // see RequestLayout
+	changeForced    changeKind = iota // the next chunk does not fit the current epoch
+	changeLowering                    // see advanceLowering
+	changeBorrowing                   // see borrowBurst
+	changeLayout                      // see RequestLayout
 )
 
 // change is an epoch that has been requested.
@@ -101,7 +102,8 @@ func (m *Machine) reviewRequest(state publishing.LadderState) {
 	next := m.next
 	switch {
 	case next == nil:
-	case next.kind == changeLowering || next.layout != m.backlog[0].Layout:
+	case next.kind == changeLowering || next.layout != m.backlog[0].Layout,
+		next.kind == changeBorrowing && m.current.state != epochGroupTooLarge:
 		m.next = nil
 	case m.canRemoveDerived() && (state == publishing.LadderQueued || state == publishing.LadderNone):
 		m.removeDerived(next.layout)
@@ -113,7 +115,8 @@ func (m *Machine) reviewRequest(state publishing.LadderState) {
 
 // canRemoveDerived reports whether the requested epoch may be refused for transcoded renditions that it can do without.
 func (m *Machine) canRemoveDerived() bool {
-	return m.next.derivedCount > 0 && m.current.state != epochBurstExhausted
+	isForRepeats := m.current.state == epochBurstExhausted || m.current.state == epochGroupTooLarge
+	return m.next.derivedCount > 0 && !isForRepeats
 }
 
 // awaitsDerived reports whether the backlog waits for the answer about those renditions, while it is still live.
@@ -136,12 +139,10 @@ func (m *Machine) planEpoch() (next epoch, isPlanned bool, err error) {
 	if trial := newEpoch(first.Layout, declared); !trial.chargeChunk(first) {
 		needsRaise = true
 	}
-	if !needsRaise {
-		next = newEpoch(first.Layout, declared)
-		if first.Layout == m.current.layout {
-			next.inputLimiter = m.current.inputLimiter
-		}
-		return next, true, nil
+	if !needsRaise && first.Layout == m.current.layout {
+		return m.current.continueWith(declared), true, nil
+	} else if !needsRaise {
+		return newEpoch(first.Layout, declared), true, nil
 	}
 	if !isComplete && !m.isInputEnded {
 		return epoch{}, false, nil

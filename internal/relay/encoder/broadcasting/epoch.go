@@ -1,6 +1,8 @@
 package broadcasting
 
 import (
+	"time"
+
 	"github.com/vokalo-live/vokalo/internal/media"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -17,12 +19,14 @@ const (
 	epochLayoutChanged            // a chunk has other codec parameters or renditions
 	epochBitrateExceeded
 	epochBurstExhausted // only by repeated pictures
+	epochGroupTooLarge  // see borrowBurst
 )
 
 func (s epochState) String() string {
 	return [...]string{
 		"the stream stayed far below its declared bitrate", "new codec parameters or renditions",
 		"the stream outgrew its declared bitrate", "the pictures that follow a still picture need another burst",
+		"the pictures that follow a still picture need a higher bitrate",
 	}[s]
 }
 
@@ -37,10 +41,22 @@ type epoch struct {
 	hasChunk              bool
 	// splitChunks are those that it has taken of the segment which it could not finish.
 	splitChunks []media.Chunk
+
+	// ownDeclaration is nil unless the epoch has borrowed a higher one. repeatedUntil is when it last needed that.
+	ownDeclaration *declaration
+	repeatedUntil  time.Duration
 }
 
 func newEpoch(layout *media.Layout, declared declaration) epoch {
 	return epoch{layout: layout, declaration: declared, limiter: declared.newLimiter(), inputLimiter: declared.newLimiter()}
+}
+
+// continueWith returns an epoch that only repeated pictures have caused, so the encoder's own bytes stay charged.
+func (e *epoch) continueWith(declared declaration) epoch {
+	next := newEpoch(e.layout, declared)
+	next.ownDeclaration, next.repeatedUntil = e.ownDeclaration, e.repeatedUntil
+	next.inputLimiter = e.inputLimiter
+	return next
 }
 
 // chargeChunk reports whether e takes chunk. Once it has refused one, it takes no other.
@@ -65,13 +81,4 @@ func (e *epoch) chargeChunk(chunk *media.Chunk) bool {
 		}
 	}
 	return e.state == epochOpen
-}
-
-// GetBurstSize is media.Packager.GetBurstSize.
-func (m *Machine) GetBurstSize(renditionIndex int) int {
-	renditions := m.current.renditions[m.current.derivedCount:]
-	if renditionIndex >= len(renditions) {
-		return 0
-	}
-	return int(float64(renditions[renditionIndex].Bitrate) / 8 * wire.IngestBurst.Seconds())
 }

@@ -60,6 +60,7 @@ type Machine struct {
 
 	current       epoch
 	next          *change       // nil unless another epoch is requested
+	borrowRetryAt time.Time     // see borrowBurst
 	refusedLayout *media.Layout // the latest that removeDerived has replaced
 
 	backlog         []media.Chunk // starts with the first chunk of the oldest segment that is not sent whole
@@ -167,6 +168,7 @@ func (m *Machine) Advance(now time.Time) error {
 	if m.takeover != nil && !m.isInputEnded {
 		return nil
 	}
+	m.reviewBorrowing(now)
 	for m.sentCount < len(m.backlog) {
 		chunk := &m.backlog[m.sentCount]
 		if err := m.advanceLowering(now, chunk); err != nil {
@@ -209,6 +211,9 @@ func (m *Machine) writeChunk(now time.Time, chunk *media.Chunk) error {
 		delay = wire.IngestLiveWindow
 	}
 	err := m.publisher.Write(chunk.Chunk, delay)
+	if err == nil {
+		err = m.borrowBurst(now, chunk)
+	}
 	m.sentCount++
 	if chunk.EndsSegment() {
 		m.current.usage.addSegment(m.backlog[:m.sentCount])

@@ -28,6 +28,20 @@ func (w *usageWindow) addSegment(chunks []media.Chunk) {
 	w.peaks, w.duration = bitrates, w.duration+last.Offset+last.Duration
 }
 
+// planLowering returns the declaration that should replace that of e at decodeTime, if any.
+func (e *epoch) planLowering(decodeTime time.Duration) (lowered declaration, isDue bool) {
+	if e.ownDeclaration != nil && decodeTime-e.repeatedUntil >= borrowDuration {
+		e.repeatedUntil = decodeTime // it is tried again if it fails
+		return *e.ownDeclaration, true
+	}
+	if e.usage.duration < usageWindowDuration || e.ownDeclaration != nil {
+		return lowered, false
+	}
+	peaks := e.usage.peaks
+	e.usage = usageWindow{}
+	return e.lower(peaks)
+}
+
 // advanceLowering releases a reservation that has stayed far above what is sent. It is called before each chunk.
 // Unlike a raise, this is optional, so the current epoch continues unless the next is admitted at once.
 func (m *Machine) advanceLowering(now time.Time, chunk *media.Chunk) error {
@@ -35,12 +49,10 @@ func (m *Machine) advanceLowering(now time.Time, chunk *media.Chunk) error {
 	if m.sentCount > 0 || m.isInputEnded || current.state != epochOpen || chunk.Layout != current.layout {
 		return nil
 	}
-	if m.next == nil && current.usage.duration >= usageWindowDuration {
-		lowered, isWorthwhile := current.lower(current.usage.peaks)
-		if current.usage = (usageWindow{}); !isWorthwhile {
-			return nil
+	if m.next == nil {
+		if lowered, isDue := current.planLowering(chunk.StartTime); isDue {
+			return m.requestEpoch(now, newEpoch(current.layout, lowered), changeLowering, false)
 		}
-		return m.requestEpoch(now, newEpoch(current.layout, lowered), changeLowering, false)
 	}
 	if m.next == nil || m.next.kind != changeLowering {
 		return nil
