@@ -21,9 +21,16 @@ func (c GatewayCapacity) Admit(request forwarding.Request) forwarding.Decision {
 		Pinned: request.Pinned, Hops: request.Hops, Waited: request.Waited, Early: request.Early,
 		Previous: admission.Tag(request.PreviousTag), HasReservation: request.HasReservation,
 	}
-	decision := c.Admission.AdmitBroadcaster(c.Now(), client, request.Cost, sellerSession{request.Move, c.Now})
+	session, decision := sellerSession{request.Move, c.Now}, admission.Decision{Action: admission.Admit}
+	if request.IsReplacement {
+		decision.Entry = c.Admission.AdmitReplacement(c.Now(), request.Stream, request.Cost, session)
+	}
+	if decision.Entry == nil {
+		decision = c.Admission.AdmitBroadcaster(c.Now(), client, request.Cost, session)
+	}
 	return forwarding.Decision{
 		Admit: decision.Action == admission.Admit, Release: func() { c.Admission.Release(decision.Entry) },
+		Resize:      func(cost float64) { c.Admission.ResizeBroadcaster(c.Now(), decision.Entry, cost) },
 		Unavailable: decision.Action == admission.Decline,
 		RedirectURL: decision.URL, RetryAfter: decision.RetryAfter, EstimatedWait: decision.EstimatedWait,
 	}

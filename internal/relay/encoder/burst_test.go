@@ -114,7 +114,9 @@ func TestLongGroupStaysOnAirIfNoHigherBitrateIsAdmitted(t *testing.T) {
 	full.isFull, capped.options.Publisher.Token = true, formatToken(bitrate)
 	for _, run := range []*testRun{full, capped} {
 		run.options.ConfirmsStorage = false
-		run.requireContinuity(t, 1)
+		if err := run.publish(t); err != nil || len(run.epochs) != 1 || run.sumStoredDuration() < run.duration {
+			t.Errorf("got error %v and %v in %d epochs, expected %v in one", err, run.sumStoredDuration(), len(run.epochs), run.duration)
+		}
 	}
 }
 

@@ -154,6 +154,7 @@ func (c *testCapacity) Admit(request forwarding.Request) forwarding.Decision {
 	}
 	if decision.Admit {
 		c.reservedCount++
+		decision.Resize = func(float64) {}
 		c.move, decision.Release = request.Move, c.release
 	}
 	return decision

@@ -22,14 +22,17 @@ type Request struct {
 	Early       time.Duration // what remains of the queue ticket's hint; 0 for a punctual retry
 	// HasReservation, without Resume: its stream is on air, at no lower bitrate than it declares.
 	HasReservation bool
+	// IsReplacement: the same broadcaster's previous epoch has just given up all of Cost here.
+	IsReplacement bool
 }
 
 // Decision answers a Request. If it neither admits nor redirects, it queues.
 type Decision struct {
 	Admit         bool // Cost is reserved until Release is called
 	Release       func()
-	RedirectURL   string        // base URL of another relay
-	RetryAfter    time.Duration // hint for a queued broadcaster
+	Resize        func(cost float64) // replaces the reserved Cost, without a check
+	RedirectURL   string             // base URL of another relay
+	RetryAfter    time.Duration      // hint for a queued broadcaster
 	EstimatedWait time.Duration
 	Unavailable   bool // in place of queueing: this relay cannot serve (draining, not activated), another may
 }

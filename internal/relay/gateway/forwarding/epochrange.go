@@ -34,16 +34,23 @@ func (e *Exchange) hasPreviousTicket(grant *auth.Grant) bool {
 	return isValid && grant.HasEpoch(ticketEpoch) && ticketEpoch < request.Broadcast.Epoch
 }
 
-// findPreviousBroadcast returns the epoch of the same grant that the request continues, if that is attached here.
-func (e *Exchange) findPreviousBroadcast() *segment.Broadcast {
-	if !e.isLaterEpoch {
+// findPreviousSession returns that of the same grant's epoch which the request continues, if that is attached here.
+func (e *Exchange) findPreviousSession() *Session {
+	if !e.isLaterEpoch || e.request.IsBackfill {
 		return nil
 	}
 	for _, session := range e.gateway.listSessions() {
 		isPrevious := session.broadcast.Epoch == e.request.Ladder.Continues && session.grant == e.request.Grant
 		if isPrevious && !session.isBackfill && session.hasBeenAdmitted() {
-			return &session.broadcast
+			return session
 		}
+	}
+	return nil
+}
+
+func (e *Exchange) findPreviousReservation() *reservation {
+	if previous := e.findPreviousSession(); previous != nil {
+		return previous.reservation
 	}
 	return nil
 }
@@ -61,8 +68,8 @@ func (e *Exchange) needsRenewal() bool {
 	case e.isResume || e.request.IsBackfill:
 		return false
 	case e.isLaterEpoch: // the audience may have come after the grant
-		previous := e.findPreviousBroadcast()
-		return previous == nil || raisesBitrate(previous, &e.request.Broadcast)
+		previous := e.findPreviousSession()
+		return previous == nil || raisesBitrate(&previous.broadcast, &e.request.Broadcast)
 	}
 	return e.hasHeadroom && (e.waited > 0 || !e.isWithinReservation(e.request.Grant))
 }

@@ -213,7 +213,7 @@ func (g *Gateway) finishSession(s *Session, isEnded bool) {
 		delete(g.sessionCounts, s.getAccountName())
 	}
 	g.mutex.Unlock()
-	s.release()
+	s.reservation.release()
 }
 
 func (g *Gateway) removeShardIfEmpty(s *Shard) bool {

@@ -214,14 +214,14 @@ func (e *Exchange) startAttachment(now time.Time, originGrant string) *Response 
 		s.handoffs.movedAt = now
 	}
 	hasReservation := e.isWithinReservation(originGrant)
-	decision := g.options.Capacity.Admit(Request{
+	s.reservation = new(reservation)
+	decision := s.reservation.admit(g.options.Capacity, Request{
 		Stream: s.getAccountName(), Move: s.requestHandoff, Cost: s.getReservedCost(),
 		Resume: e.isResume, Handoff: request.Handoff, Pinned: request.Pinned, Hops: request.Hops, Waited: e.waited, Early: e.early,
 		PreviousTag: e.previousTag, HasReservation: hasReservation,
-	})
+	}, e.findPreviousReservation())
 	switch {
 	case decision.Admit:
-		s.release = decision.Release
 	case decision.RedirectURL != "":
 		request.Hops++
 		return &Response{Location: decision.RedirectURL + request.FormatTarget()}
@@ -231,11 +231,11 @@ func (e *Exchange) startAttachment(now time.Time, originGrant string) *Response 
 		return e.queue(errRelaysFull, decision.RetryAfter, decision.EstimatedWait)
 	}
 	if !e.isResume && !hasReservation && g.isLinkFull(now) {
-		s.release()
+		s.reservation.release()
 		return e.queueForOrigin(errLinkFull, minOriginHint)
 	}
 	if err := g.startSession(now, s, e.shardIndex); err != nil {
-		s.release()
+		s.reservation.release()
 		return e.refuseAsUnavailable(err)
 	}
 	e.session = s

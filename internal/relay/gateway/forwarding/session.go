@@ -51,7 +51,7 @@ type Session struct {
 	broadcast    segment.Broadcast
 	ladder       wire.LadderTerms
 	cost         float64
-	release      func()    // see Decision
+	reservation  *reservation
 	arrivedAt    time.Time // of the first request, by the queue ticket
 	isResume     bool
 	isBackfill   bool // see wire.IngestRequest

@@ -23,8 +23,8 @@ func (e *Exchange) isWithinReservation(encodedGrant string) bool {
 	if e.isResume {
 		return false
 	}
-	if previous := e.findPreviousBroadcast(); previous != nil {
-		return e.request.Broadcast.SumBitrates() <= previous.SumBitrates()
+	if previous := e.findPreviousSession(); previous != nil {
+		return e.request.Broadcast.SumBitrates() <= previous.broadcast.SumBitrates()
 	}
 	grant, err := e.gateway.options.Keys.VerifyGrant(encodedGrant)
 	return err == nil && e.request.Broadcast.SumBitrates() <= grant.ReservedBitrate
