@@ -59,12 +59,3 @@ func TestReplicaCrashesWhileAnotherIsDown(t *testing.T) {
 	_, err = cluster.admin.GetStatus(ctx)
 	reportKnownIssue(t, err != nil, "two running replicas of three have no leader")
 }
-
-func TestLadderChangesWhileTheDirectoryIsDown(t *testing.T) {
-	cluster, relay := startShop(t)
-	cluster.replicas[0].stop()
-	ctx, cancel := context.WithTimeout(t.Context(), outageTimeout)
-	defer cancel()
-	_, err := relay.OpenBroadcast(ctx, "shop", relay.publishToken)
-	reportKnownIssue(t, err != nil, "a running stream gets no epoch for another resolution")
-}

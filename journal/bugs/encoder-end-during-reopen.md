@@ -13,3 +13,5 @@ For a next connection at another relay, see [encoder-moves-during-reopen.md](enc
 **Cost:** Such an encoder delays a drain by up to 2 minutes.
 
 **Tests:** `TestInputThatEndsDuringAReopeningIsStoredInAContinuation`, `TestInputThatIsLostDuringAReopeningIsStoredAndNotEnded`, `TestFencedContinuationSendsNothing`, `TestInputThatHasEndedWaitsNoLongerThanTheAckTimeout`; `TestRemainderOpensBeforeTheNextConnection`; `ingest/encoder-end-during-reopen.py`, `ingest/encoder-restart-during-reopen.py`.
+
+**Later:** [Ranges of epochs](../epoch-ranges.md) removed the cause, and with it any workaround above.

@@ -13,3 +13,5 @@ A [change of resolution](resolution-backlog-not-stored.md) was fixed later. Two 
 **Cost:** Such an epoch stores up to 60 s above its declared bitrate, which no live viewer gets. Split segments can be shorter than 0.3 s.
 
 **Tests:** `TestFencedRemainderIsStoredInThePreviousEpoch` failed without the fix. `ingest/encoder-moves-during-reopen.py` passed 3 of 3.
+
+**Later:** [Ranges of epochs](../epoch-ranges.md) removed the cause, and with it any workaround above.

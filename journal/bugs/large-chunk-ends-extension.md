@@ -16,3 +16,5 @@ their number. The audio and the later groups are stored. Storing it needs a high
 
 **Tests:** `TestLargePicturesInAFencedRemainderLoseNoOtherGroup`, `TestFencedRemainderIsStoredInThePreviousEpoch`, `ingest/large-chunk-ends-extension.py`.
 With `TRIGGER=picture` that is an expected failure.
+
+**Later:** [Ranges of epochs](../epoch-ranges.md) removed the cause, and with it any workaround above.

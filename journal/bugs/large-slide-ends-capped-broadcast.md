@@ -10,3 +10,8 @@
 **Fix:** None. There was no time for an attempt.
 
 **Tests:** `ingest/slide-change-without-directory.py KEYFRAME_SECONDS=2.1` is an expected failure.
+
+**Later:** The suspected cause was right. The encoder's own keyframe fits because its chunk of 200 ms earns 0.2 s of the bitrate, and a repeat is in a chunk
+of 100 ms or less. A picture above one burst is no longer repeated: the last picture lasts longer and keeps its references, and the broadcast
+[borrows a higher bitrate](rtmp-still-picture.md) if it may. With a capped token, browsers stall during such a still picture.
+`TestKeyframeAboveOneBurstDoesNotEndACappedBroadcast`.

@@ -10,3 +10,5 @@ successor at another relay got their grants together. In 6 of 8 streams the succ
 **Fix:** Open, and not attempted for lack of time. The relay would have to read ahead to the input's end before it reopens.
 
 **Tests:** `ingest/reopening-supersedes-successor.py` is an expected failure.
+
+**Later:** [Ranges of epochs](../epoch-ranges.md) removed the cause, and with it any workaround above.

@@ -9,3 +9,5 @@
 **Fix:** None was built, for lack of time. Replay cannot see such a backlog before it has written the earlier keyframes. Repeating the parameter sets in every file would fix it, and change the samples of every file.
 
 **Tests:** `ingest/replay-seek-after-converted-backlog.py`, an expected failure.
+
+**Later:** [Ranges of epochs](../epoch-ranges.md) removed the cause, and with it any workaround above.

@@ -15,3 +15,5 @@ Still not stored: another audio format or rotation, which cannot change in band,
 **Cost:** The epoch's description names the earlier resolution. Unless the show's epochs differ in their codec parameters, the other keyframes of a saved show have no parameter sets, so a player that seeks out of the backlog must restore those of the `moov`. Browsers were not tested on such a replay.
 
 **Tests:** `TestFencedRemainderOfAnotherResolutionIsStoredInThePreviousEpoch` lacked 300 pictures without the fix. `TestConvertedChunksKeepEveryFrameAndItsParameterSets`, `TestChunksThatTheTargetCannotDecodeAreNotConverted`. `ingest/encoder-moves-during-reopen.py TRIGGER=resolution` passed 3 of 3; with `TRIGGER=audio` it is an expected failure.
+
+**Later:** [Ranges of epochs](../epoch-ranges.md) removed the cause, and with it any workaround above.

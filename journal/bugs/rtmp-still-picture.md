@@ -17,3 +17,13 @@ One more attempt was built and not kept: no keyframe is repeated for 11 s if the
 **Cost:** Up to 4 MiB for each video track. Viewers get the group twice, in one segment. The further epoch needs the directory; if that fails just then, the stream pauses, and up to 60 s are stored later.
 
 **Tests:** `TestPicturesAfterAStillPictureAreStoredAndDecodable`, which replaces the test that no group is sent again, and `TestRepeatedPicturesNeitherRaiseTheDeclarationNorAreLost`. `ingest/rtmp-still-picture.py` and `ingest/rtmp-still-picture-in-long-group.py` passed 3 of 3. The latter is an expected failure with `KEYFRAME_INTERVAL=300`.
+
+**Later, long groups:** With [ranges of epochs](../epoch-ranges.md) a change of declaration takes one round trip to the halls, and can be optional. Each chunk of a
+freeze now states the burst that its group needs, and the broadcast reserves that bitrate before it reads on. It returns to its own 10 s after the last repeat.
+A refusal changes nothing, so a full cluster keeps the stream on air, and drops the pictures as before (`TRIGGER=token` is the expected failure).
+
+Considered and not built:
+
+- Sending the group as segments that are only stored. The pictures after it are then undecodable for viewers, who would lose the audio too until the next keyframe.
+- Storing the dropped pictures in a burst of 0.1 ms each before that keyframe. The case would pass, and no player would show them at their time.
+- Allowing 8 s of burst at the same declaration. Those bytes would be reserved on no link.

@@ -13,3 +13,5 @@ Leaving room for one keyframe in `findKeyframeTime` was rejected: the encoder ma
 **Cost:** Each resume can hold the input for up to 1 s, and can move the broadcast to another gateway. A segment that has reached no hall by then is stored, and may not be shown. The stream still pauses if the directory failed less than 1.5 s earlier, or is down unknown to `vokalo publish`.
 
 **Tests:** `TestRepeatedPicturesNeitherRaiseTheDeclarationNorAreLost` now also runs without the directory, and failed without the fix. `TestReconnectSendsNoEarlierSegmentLive`. `ingest/slide-change-without-directory.py` waited 13.8 s for a segment without the fix, and `ingest/rtmp-still-picture-in-long-group.py TRIGGER=directory` lacked 9 of 269 pictures. Both passed 3 of 3.
+
+**Later:** [Ranges of epochs](../epoch-ranges.md) removed the cause, and with it any workaround above.

@@ -15,3 +15,5 @@ That wait now checks the publisher's error too (`ingest/takeover-at-reopening-lo
 **Cost:** That epoch stores media above its declared bitrate, which no live viewer gets.
 
 **Tests:** `TestInputThatEndedBeforeATakeoverIsStoredWhole`, `ingest/takeover-after-stop-with-reopening.py`, also with `TRIGGER=resolution`.
+
+**Later:** [Ranges of epochs](../epoch-ranges.md) removed the cause, and with it any workaround above.

@@ -173,7 +173,7 @@ func TestWebhooksFollowShow(t *testing.T) {
 	waitForEvents("stream.recovered reconnected 1")
 	requireNoError(t, publisher.Close(t.Context()))
 	startBroadcast(t, c, "shop", token)
-	waitForEvents("stream.ended publisher 1", "stream.started opened 3")
+	waitForEvents("stream.ended publisher 1", "stream.started opened 258")
 
 	// The leader dies with an event that it could not deliver.
 	setDown(true)
@@ -185,7 +185,7 @@ func TestWebhooksFollowShow(t *testing.T) {
 	directory.Kill()
 	setDown(false)
 	requireNoError(t, directory.Start())
-	waitForEvents("stream.ended operator 3")
+	waitForEvents("stream.ended operator 258")
 	harness.WaitUntil(t, "the cluster is ready", func() bool {
 		status, err := c.Admin.GetStatus(t.Context())
 		return err == nil && status.Ready

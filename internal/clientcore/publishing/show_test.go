@@ -24,10 +24,11 @@ type showModel struct {
 	random *rand.Rand
 	now    time.Duration
 
-	open       []*Connection
-	lastEpoch  uint32
-	isFaulty   bool
-	onAirEpoch uint32 // the highest of which a chunk has arrived
+	open            []*Connection
+	lastEpoch       uint32
+	laterEpochCount uint32 // of each grant
+	isFaulty        bool
+	onAirEpoch      uint32 // the highest of which a chunk has arrived
 
 	written, settled map[segment.Sequence]bool
 	unacked          map[*Connection]wire.IndexRanges
@@ -75,8 +76,9 @@ func (m *showModel) respond(c *Connection, status int, body any) {
 func (m *showModel) serve(c *Connection) {
 	switch request := c.Request; {
 	case request.Grant == "":
-		m.lastEpoch++
-		m.respond(c, http.StatusOK, wire.IngestGrant{Epoch: m.lastEpoch, Grant: "grant"})
+		firstEpoch := m.lastEpoch + 1
+		m.lastEpoch = firstEpoch + m.laterEpochCount
+		m.respond(c, http.StatusOK, wire.IngestGrant{Epoch: firstEpoch, LastEpoch: m.lastEpoch, Grant: "grant"})
 	case request.Ladder.AcceptLower || m.isFaulty && request.Ticket == "" && request.Ladder.Continues != 0 && m.random.IntN(2) == 0:
 		m.respond(c, http.StatusServiceUnavailable, wire.Refusal{Code: wire.CodeQueued, RetryAfterMillis: 60_000})
 	case c != c.machine.current:

@@ -84,7 +84,8 @@ func (b *CueBoard) Post(replicated *state.State, stream, data string, now time.T
 		return nil, err
 	}
 	cues.expire(now)
-	added := &PostedCue{Cue: issued, Sent: make(chan struct{}), postedAt: now, showEpoch: max(record.Epoch, cues.minEpoch, 1)}
+	added := &PostedCue{Cue: issued, Sent: make(chan struct{}), postedAt: now}
+	added.showEpoch = max(record.GetLatestEpoch(), cues.minEpoch, 1)
 	cues.posted = append(cues.posted, added)
 	return added, nil
 }

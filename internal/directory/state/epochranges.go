@@ -15,15 +15,6 @@ func (s *Stream) recordUsedEpoch(epoch uint32) {
 	s.UnusedCount = s.Epoch - latestEpoch
 }
 
-// findFencedEpoch returns the highest epoch that cannot go on air after the end of epoch: the last of its grant, if
-// that is the stream's latest.
-func (s Stream) findFencedEpoch(epoch uint32) uint32 {
-	if epoch < s.GetLatestEpoch() {
-		return epoch
-	}
-	return max(epoch, s.Epoch)
-}
-
 // limitEpochCount returns the size of a range that starts at firstEpoch: from 1 to requestedCount, and all on one shard.
 func (s *State) limitEpochCount(name string, firstEpoch, requestedCount uint32) uint32 {
 	availableCount := math.MaxUint32 - firstEpoch

@@ -226,7 +226,7 @@ func (s *State) changeShow(change ShowChange) bool {
 		if change.Reason == ReasonTimeout && change.GrantedEpoch != stream.Epoch {
 			return false
 		}
-		stream.Show = max(change.Show, stream.findFencedEpoch(change.Epoch)) + 1
+		stream.Show = max(change.Show, change.Epoch) + 1
 		delete(s.Shows, change.Stream)
 	default:
 		return false

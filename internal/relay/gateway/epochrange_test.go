@@ -1,15 +1,21 @@
 package gateway_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/vokalo-live/vokalo/client"
+	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/directory/protocol"
+	"github.com/vokalo-live/vokalo/internal/relay/gateway/forwarding"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
 const testRangeSize = 4
+
+var testGatewayCost = budget.ComputeGatewayCost(&segment.Broadcast{Renditions: testRenditions})
 
 // attachRange puts the first epoch of a range on air, and returns the request for the second, without a token.
 func (c *testCluster) attachRange(stream string) (*rawConnection, wire.IngestRequest) {
@@ -89,4 +95,69 @@ func TestBackfillsTicketDoesNotPassAdmission(t *testing.T) {
 	}
 	request.IsBackfill, request.Ticket = false, backfill.session.Ticket
 	c.expectRefusal(request, "a resume of an epoch that is only stored", wire.CodeSuperseded)
+}
+
+// forceLadder writes one segment in a further epoch with three renditions, without waiting for its admission.
+func (b *testBroadcaster) forceLadder() {
+	t := b.cluster.t
+	t.Helper()
+	waitUntil(t, "the previous change is over", func() bool { return b.GetStatus().CanSwitch })
+	requireNoError(t, errors.Join(b.RequestLadder(client.LadderRequest{Renditions: addedRenditions}), b.SwitchLadder()))
+	requireNoError(t, b.Write(client.Chunk{Duration: time.Second, Keyframe: true, Parts: [][]byte{{1}, {2}, {3}}}))
+}
+
+func TestLadderChangesWhileTheDirectoryIsDown(t *testing.T) {
+	c := startCluster(t, testLinkRate)
+	b := c.openBroadcaster("shop")
+	c.updateDirectory(func() { c.directoryErr = errors.New("no leader") })
+	for range testRangeSize {
+		b.forceLadder()
+	}
+	waitUntil(t, "every epoch of the range is acknowledged", func() bool { return b.countAcks() == testRangeSize })
+	b.waitForEvent(client.PublisherUnavailable) // the last change needs another grant
+	c.updateDirectory(func() { c.directoryErr = nil })
+	requireNoError(t, b.Close(t.Context()))
+	b.checkShow(testRangeSize+1, 2, 3)
+}
+
+func TestQueuedEpochsAreStoredAfterATakeover(t *testing.T) {
+	c := startCluster(t, testLinkRate)
+	b := c.newBroadcaster("shop")
+	b.options.StoresAfterTakeover = true
+	requireNoError(t, b.open())
+	b.writeChunks(2, 0)
+	for _, g := range c.gateways {
+		g.capacity.setDecide(func(request forwarding.Request) forwarding.Decision {
+			isBackfill := request.Stream != "shop"
+			return forwarding.Decision{Admit: isBackfill || request.Cost <= testGatewayCost, RetryAfter: 100 * time.Millisecond}
+		})
+	}
+	b.forceLadder()
+	b.waitForEvent(client.PublisherQueued)
+	successor := c.openBroadcaster("shop")
+	for _, g := range c.gateways {
+		g.capacity.setDecide(nil)
+	}
+	if err := b.waitForStop(); !errors.Is(err, client.ErrSuperseded) {
+		t.Errorf("the publisher stopped with %v, expected ErrSuperseded", err)
+	}
+	b.forceLadder()
+	b.Suspend(t.Context()) // it returns ErrSuperseded
+	b.checkShow(3, 2, 3)
+	successor.writeChunks(2, 0)
+	successor.checkComplete()
+}
+
+func TestEpochThatStaysQueuedIsStoredAfterTheInputIsLost(t *testing.T) {
+	c := startCluster(t, testLinkRate)
+	b := c.openBroadcaster("shop")
+	for _, g := range c.gateways {
+		g.capacity.setDecide(func(request forwarding.Request) forwarding.Decision {
+			return forwarding.Decision{Admit: request.Stream != "shop", RetryAfter: time.Minute} // only backfills
+		})
+	}
+	b.forceLadder()
+	b.forceLadder()
+	requireNoError(t, b.Suspend(t.Context()))
+	b.checkShow(3, 2, 3)
 }

@@ -29,7 +29,7 @@ def check_cues(cluster: Cluster) -> tuple[bool, str]:
         publisher.wait()
         time.sleep(5 if IS_CONTROL else 0)
         publisher = cluster.publish_file(stream, clip, token=token)
-        wait_until(lambda: f"stream={stream} epoch=2 kind=open" in (cluster.directory / "central-1.log").read_text(), "second show")
+        wait_until(lambda: f"stream={stream} epoch=257 kind=open" in (cluster.directory / "central-1.log").read_text(), "second show")
         data = json.dumps({"title": "first-offer"})
         wait_until(lambda: cluster.run_cli("stream", "cue", stream, data, check=False).returncode == 0, "accepted cue")
         time.sleep(8)

@@ -12,18 +12,21 @@ from ingest_harness import (
     processes,
     read_log,
     report_verdict,
+    run_binary,
     start_thread,
     wait_until,
 )
 from rtmp_client import RtmpClient, is_picture, read_tags
+from slides_case import compute_bitrate
 
 
-def judge_still_picture(start: float, end: float, keyframe_interval: int, pauses_directory: bool = False) -> None:
+def judge_still_picture(start: float, end: float, keyframe_interval: int, pauses_directory: bool = False, caps_bitrate: bool = False) -> None:
     options = ["-vsync", "vfr", "-preset", "veryfast", "-bf", "0", "-sc_threshold", "0", "-max_interleave_delta", "0"]
     video_filter = f",select='not(between(t,{start},{end}))'"
     tags = read_tags(encode_media("input.flv", 12, *options, "-g", str(keyframe_interval), video_filter=video_filter))
     deploy_cluster()
-    client = RtmpClient().start_publishing("shop")
+    token_options = ["--bitrate", compute_bitrate(tags) * 5 // 4] if caps_bitrate else []
+    client = RtmpClient().start_publishing("shop", run_binary("token", "publish", "shop", *token_options).stdout.decode().strip())
     # An RTMP broadcast starts at its admission: the relay keeps only 2 s until then.
     client.send_tags(tag for tag in tags if tag.timestamp_ms < 1700)
     wait_until(lambda: "broadcaster connected" in read_log("central-0"), "admission of the broadcast")
