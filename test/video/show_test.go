@@ -29,7 +29,7 @@ func TestCleanStopContinuesTheShow(t *testing.T) {
 			c.readEndedStream(t, stream)
 			publish(t, c, stream, path)
 			c.readEndedStream(t, stream)
-			for show, expected := range map[string][]frame{"1": slices.Concat(input, input), "3": input} {
+			for show, expected := range map[string][]frame{"1": slices.Concat(input, input), "258": input} {
 				pictures, _ := decodeFrames(t, c.saveReplay(t, stream, "--show", show), 0)
 				checkFrames(t, "show "+show, pictures, expected, false)
 			}

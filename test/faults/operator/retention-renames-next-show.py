@@ -36,7 +36,7 @@ start_publisher("shop", "--clip", "--duration", "3s").wait_for_exit()
 time.sleep(4 if IS_CONTROL else 0)
 publisher = start_publisher("shop", "--clip")
 wait_until(lambda: list_acks(publisher), "ack")
-show_id = list_shows()[2]
+show_id = list_shows()[257]
 assert show_id == 2, list_shows()
 seal_log_files()
 deadline = time.monotonic() + 35
@@ -46,6 +46,6 @@ publisher.stop_process()
 shows, status = list_shows(), request_replay("shop", f"/show-{show_id}/video.mp4")[0]
 log(f"after the expiry of epoch 1: show IDs by epoch {shows}; show-{show_id} gets {status}")
 report_verdict(
-    [] if status == 200 and shows[2] == show_id else [f"show {show_id} is now listed as show {shows[2]}, and its replay gets {status}"],
+    [] if status == 200 and shows[257] == show_id else [f"show {show_id} is now listed as show {shows[257]}, and its replay gets {status}"],
     "the show has kept its ID",
 )
