@@ -60,7 +60,7 @@ func (p *Publisher) PrepareWithdrawal(ctx context.Context, remaining []Rendition
 }
 
 // RequestLadder is PrepareLadder without the wait; GetStatus has the cluster's answer. A source that can no longer
-// produce the present renditions calls SwitchLadder at once. Its chunks then wait in the resend buffer for the admission.
+// produce the present renditions calls SwitchLadder at once. Its chunks then wait for the admission.
 func (p *Publisher) RequestLadder(request LadderRequest) error { return p.requestLadder(request, nil) }
 
 // requestLadder sends the cluster's answer to result, unless that is nil or there is an error.

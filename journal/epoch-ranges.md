@@ -21,7 +21,7 @@ that reset our own limiter. WebRTC senders change their resolution under congest
 | A range of 4,096 | Viewers' tickets hold 16 bits of an epoch, which would wrap after 8 reconnects. One grant would use a show's whole reserve after a shard is added. Not built |
 | **A range of 256** | Tickets wrap after 128 reconnects. At one change in 10 s, a range lasts 42 minutes |
 
-The first five lines of the design were the easy part. These followed:
+These details followed:
 
 - **Only on request.** Without `range=1` a grant has one epoch, so a program of the previous release sees no change. That is also why `Vokalo-Previous-Grant` and
   `directory/reopening.go` stay, although the plan was to delete them: those programs use them, and so does the 256th change.
@@ -39,7 +39,14 @@ The first five lines of the design were the easy part. These followed:
 where the spool and the backfill already handle them. An optional change (lowering, a transcoded ladder, a [borrowed burst](bugs/rtmp-still-picture.md)) waits for the reservation.
 A new layout is declared from its first chunk instead of its first segment, since a wrong guess now costs one round trip.
 
-MEASUREMENT
+Longest wait of a viewer of parts when an RTMP encoder changes its resolution (real processes on two shared cores, three runs each, alternating; a chunk lasts 0.2 s):
+
+| Directory | 0001eadc | Now |
+| --- | --- | --- |
+| Up | 1.01, 1.01, 1.03 s | 0.26, 0.26, 0.28 s |
+| Paused from 4 s before the change to 6 s after it | 6.92, 7.23, 7.30 s | 0.28, 0.28, 0.28 s |
+
+The first row's gain is that of the first chunk, and the rest of the second that of the range.
 
 ## Wrong guesses
 

@@ -52,14 +52,6 @@ func (l *Layout) Derive(videos []*Config, audioBitrate uint64) *Layout {
 	return derived
 }
 
-// getInit returns the ftyp and moov of a rendition, whether or not it is derived.
-func (l *Layout) getInit(renditionIndex int) []byte {
-	if l.Source != nil && renditionIndex >= l.DerivedCount {
-		return l.Source.inits[renditionIndex-l.DerivedCount]
-	}
-	return l.inits[renditionIndex]
-}
-
 // GetAudioSize returns the bytes of the chunk's audio frames. Like BuildDerivedPart, it needs a Packager with OnPicture.
 func (c *Chunk) GetAudioSize() (size int) {
 	for _, sample := range c.context.audio {

@@ -50,7 +50,8 @@ func TestGroupAboveTheBurstCountIsNotSentAgain(t *testing.T) {
 	input, _ := insertStillPicture(4500*time.Millisecond, 3200*time.Millisecond)
 	packager := media.Packager{GetBurstSize: func(int) int { return 1 << 20 }}
 	for _, sample := range input {
-		if sample.Config.Kind == media.Video && sample.DecodeTime >= 4*time.Second && sample.DecodeTime < 4500*time.Millisecond {
+		isInGroup := sample.DecodeTime >= 4*time.Second && sample.DecodeTime < 4500*time.Millisecond
+		if sample.Config.Kind == media.Video && isInGroup {
 			sample.Data = append(slices.Clip(sample.Data), make([]byte, 150<<10)...)
 		}
 		if _, err := packager.Add(sample); err != nil {

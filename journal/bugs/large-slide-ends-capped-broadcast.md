@@ -14,4 +14,5 @@
 **Later:** The suspected cause was right. The encoder's own keyframe fits because its chunk of 200 ms earns 0.2 s of the bitrate, and a repeat is in a chunk
 of 100 ms or less. A picture above one burst is no longer repeated: the last picture lasts longer and keeps its references, and the broadcast
 [borrows a higher bitrate](rtmp-still-picture.md) if it may. With a capped token, browsers stall during such a still picture.
-`TestKeyframeAboveOneBurstDoesNotEndACappedBroadcast`.
+The case still failed: its encoder sends a slide of 1.7 s and, 0.17 s later, a keyframe of 2.1 s, which the dropped pictures had hidden. A capped encoder
+may now be two bursts ahead, in a further epoch. `TestKeyframeAboveOneBurstDoesNotEndACappedBroadcast`, `TestCappedEncoderMayUseASecondBurstAndNoThird`.

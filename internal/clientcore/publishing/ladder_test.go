@@ -14,10 +14,12 @@ import (
 func newRangeModel(t *testing.T, seed uint64, rangeSize uint32) *showModel {
 	m := &showModel{
 		t: t, seed: seed, random: rand.New(rand.NewPCG(seed, 0)), laterEpochCount: rangeSize - 1,
-		written: map[segment.Sequence]bool{}, settled: map[segment.Sequence]bool{}, unacked: map[*Connection]wire.IndexRanges{},
+		written: map[segment.Sequence]bool{}, settled: map[segment.Sequence]bool{},
+		unacked: map[*Connection]wire.IndexRanges{},
 	}
-	request := wire.IngestRequest{Broadcast: segment.Broadcast{Renditions: []segment.Rendition{{Bitrate: 1}, {Bitrate: 2}}}}
-	m.Show = NewShow(Config{Entries: []string{"http://a", "http://b"}, Request: request, ResendBuffer: time.Minute, Seed: seed}, m, m)
+	config := Config{Entries: []string{"http://a", "http://b"}, ResendBuffer: time.Minute, Seed: seed}
+	config.Request.Broadcast.Renditions = []segment.Rendition{{Bitrate: 1}, {Bitrate: 2}}
+	m.Show = NewShow(config, m, m)
 	m.run(time.Second, false)
 	return m
 }
@@ -43,7 +45,7 @@ func TestForcedChangesLoseNothingUnderFaults(t *testing.T) {
 		m.isFaulty = false
 		m.run(70*time.Second, false) // outlasts the model's hint
 		if len(m.settled) != len(m.written) || m.lossCount > 0 || len(m.open) != 1 || m.lastEpoch != 256 {
-			t.Fatalf("seed %d: %d of %d segments settled, %d losses, %d connections and epochs up to %d; expected all, 0, 1 and 256",
+			t.Fatalf("seed %d: %d of %d settled, %d losses, %d connections, last epoch %d; expected all, 0, 1 and 256",
 				seed, len(m.settled), len(m.written), m.lossCount, len(m.open), m.lastEpoch)
 		}
 	}
@@ -64,7 +66,8 @@ func TestNodeOfThePreviousReleaseCausesAnotherGrant(t *testing.T) {
 		m.run(2*time.Second, true)
 		m.run(time.Second, false)
 		if m.GetEpoch() != 257 || len(m.settled) != len(m.written) || m.lossCount > 0 {
-			t.Errorf("%s: epoch %d has settled %d of %d segments, expected 257 and all", code, m.GetEpoch(), len(m.settled), len(m.written))
+			t.Errorf("%s: epoch %d has settled %d of %d segments, expected 257 and all",
+				code, m.GetEpoch(), len(m.settled), len(m.written))
 		}
 	}
 }

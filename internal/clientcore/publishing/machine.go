@@ -34,7 +34,7 @@ type Config struct {
 	AckTimeout time.Duration
 	// HasInputEnded, if set, reports whether no more media will be captured. The clock must start with the broadcaster.
 	HasInputEnded func() bool
-	// StoresAfterTakeover lets a Show that is superseded take further chunks until End or Suspend. They are only stored.
+	// StoresAfterTakeover lets a superseded Show take further chunks until End or Suspend. They are only stored.
 	StoresAfterTakeover bool
 	// Seed determines the jitter and the order of entries on retries.
 	Seed uint64

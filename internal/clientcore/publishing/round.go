@@ -223,7 +223,7 @@ func isFinal(refusal *wire.Refusal) bool {
 }
 
 func (m *Machine) handleRefusal(now time.Duration, attempt *Connection, refusal *wire.Refusal) {
-	// Release 0001eadc opens only the first epoch of a grant. Its gateway answers 401 to the others, and its origin 400.
+	// Release 0001eadc opens only the first epoch of a grant. To the others its gateway says 401, its origin 400.
 	isBadRequest := refusal.Code == wire.CodeBadRequest
 	mayLackRanges := m.isLaterEpoch() && (isBadRequest || refusal.Code == wire.CodeUnauthorized)
 	if attempt.Request.IsBackfill && (mayLackRanges || isBadRequest) { // release 5e76e0c answers 400 to any backfill

@@ -32,7 +32,8 @@ func TestResolutionChangesNeedNoDirectory(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		result, err := Run(t.Context(), s, Options{Conditions: Conditions{StockEncoderShare: 1, ResolutionSegmentCount: 4}})
+		conditions := Conditions{StockEncoderShare: 1, ResolutionSegmentCount: 4}
+		result, err := Run(t.Context(), s, Options{Conditions: conditions})
 		if err != nil {
 			t.Fatal(err)
 		}

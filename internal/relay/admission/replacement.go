@@ -17,7 +17,9 @@ func (c *Controller) ResizeBroadcaster(now time.Time, entry *ledger.Entry, rate 
 
 // AdmitReplacement opens the entry of an epoch whose predecessor has just given up rate by ResizeBroadcaster. It adds
 // no load, so only a relay that takes no clients returns nil.
-func (c *Controller) AdmitReplacement(now time.Time, stream string, rate float64, session ledger.Session) *ledger.Entry {
+func (c *Controller) AdmitReplacement(
+	now time.Time, stream string, rate float64, session ledger.Session,
+) *ledger.Entry {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if !c.accepting {

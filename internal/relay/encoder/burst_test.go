@@ -103,8 +103,10 @@ func TestLongGroupBorrowsAHigherBitrateAndReturnsIt(t *testing.T) {
 	run.openDelay = 50 * time.Millisecond
 	err := run.publish(t) // a dropped picture is an error
 	bitrates := run.listBitrates()
-	if highest := slices.Max(bitrates); err != nil || highest == bitrate || highest > 5*bitrate/2 || bitrates[len(bitrates)-1] != bitrate {
-		t.Errorf("declared %v bit/s with error %v, expected a raise to at most 2.5 times %d, and a return", bitrates, err, bitrate)
+	highest, last := slices.Max(bitrates), bitrates[len(bitrates)-1]
+	if err != nil || highest == bitrate || highest > 5*bitrate/2 || last != bitrate {
+		t.Errorf("declared %v bit/s with error %v, expected a raise to at most 2.5 times %d, and a return",
+			bitrates, err, bitrate)
 	}
 }
 
@@ -115,7 +117,8 @@ func TestLongGroupStaysOnAirIfNoHigherBitrateIsAdmitted(t *testing.T) {
 	for _, run := range []*testRun{full, capped} {
 		run.options.ConfirmsStorage = false
 		if err := run.publish(t); err != nil || len(run.epochs) != 1 || run.sumStoredDuration() < run.duration {
-			t.Errorf("got error %v and %v in %d epochs, expected %v in one", err, run.sumStoredDuration(), len(run.epochs), run.duration)
+			t.Errorf("got error %v and %v in %d epochs, expected %v in one",
+				err, run.sumStoredDuration(), len(run.epochs), run.duration)
 		}
 	}
 }
@@ -125,9 +128,28 @@ func TestKeyframeAboveOneBurstDoesNotEndACappedBroadcast(t *testing.T) {
 	run := newStillPictureRun(bitrate, 0, 0)
 	run.options.Publisher.Token = formatToken(bitrate)
 	for index := range run.samples {
-		if sample := &run.samples[index]; sample.Config.Kind == media.Video && sample.DecodeTime.Round(time.Millisecond) == 4*time.Second {
+		sample := &run.samples[index]
+		if sample.Config.Kind == media.Video && sample.DecodeTime.Round(time.Millisecond) == 4*time.Second {
 			sample.Data = slices.Concat(sample.Data, make([]byte, burstSize*103/100-len(sample.Data)))
 		}
 	}
 	run.requireContinuity(t, 1) // a dropped picture is an error
+}
+
+func TestCappedEncoderMayUseASecondBurstAndNoThird(t *testing.T) {
+	const bitrate, burstSize = 2_000_000, 500_000
+	for largeCount, isAccepted := range map[int]bool{2: true, 3: false} {
+		remainingCount, nextTime := largeCount, 5*time.Second
+		run := testRun{modify: func(sample *media.Sample) (time.Duration, error) {
+			if sample.Config.Kind == media.Video && sample.DecodeTime >= nextTime && remainingCount > 0 {
+				sample.Data = slices.Concat(sample.Data, make([]byte, burstSize*9/10))
+				remainingCount, nextTime = remainingCount-1, nextTime+250*time.Millisecond
+			}
+			return sample.DecodeTime, nil
+		}}
+		run.options.Publisher.Token = formatToken(bitrate)
+		if err := run.publish(t); (err == nil) != isAccepted {
+			t.Errorf("%d pictures of 1.8 s each gave the error %v", largeCount, err)
+		}
+	}
 }

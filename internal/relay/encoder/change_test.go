@@ -42,7 +42,8 @@ func TestInputThatIsLostDuringAReopeningIsStoredAndNotEnded(t *testing.T) {
 		t.Fatalf("got %d epochs and error %v, expected 2 and that of the input", len(run.epochs), err)
 	}
 	if last := run.epochs[1]; len(last.segments) < 8 || last.ended {
-		t.Errorf("the last epoch has %d segments and ended %v; expected at least 8 and false", len(last.segments), last.ended)
+		t.Errorf("the last epoch has %d segments and ended %v; expected at least 8 and false",
+			len(last.segments), last.ended)
 	}
 }
 
@@ -104,7 +105,8 @@ func TestChangeOfResolutionDelaysNoChunk(t *testing.T) {
 	before, _ := media.ParsePayload(run.epochs[0].segments[0].Payload)
 	after, _ := media.ParsePayload(run.epochs[1].segments[0].Payload)
 	if bytes.Equal(before.Init, after.Init) || after.Numbers.Discontinuity != before.Numbers.Discontinuity+1 {
-		t.Errorf("the numbers go from %+v to %+v, expected another moov and one discontinuity", before.Numbers, after.Numbers)
+		t.Errorf("the numbers go from %+v to %+v, expected another moov and one discontinuity",
+			before.Numbers, after.Numbers)
 	}
 	const firstChunkEnd = changeTime + 300*time.Millisecond
 	if requestedAt := run.epochs[1].admittedAt.Sub(run.start); requestedAt > firstChunkEnd {

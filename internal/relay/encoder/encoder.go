@@ -75,7 +75,8 @@ func publishThrough(ctx context.Context, source media.Source, options Options, o
 
 // readSource returns the error that ended the input or the broadcast.
 func (b *broadcaster) readSource(ctx context.Context, source *watchedSource) error {
-	packager := media.Packager{SequenceNumber: media.ComputeFirstSequenceNumber(time.Now()), GetBurstSize: b.getBurstSize}
+	packager := media.Packager{GetBurstSize: b.getBurstSize}
+	packager.SequenceNumber = media.ComputeFirstSequenceNumber(time.Now())
 	sender := b.startSender(ctx, &packager)
 	err := b.callGuarded(func() error { return packageSource(ctx, source, &packager, sender) })
 	err = cmp.Or(sender.close(), err)

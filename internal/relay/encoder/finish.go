@@ -14,7 +14,7 @@ import (
 
 const (
 	// Once the sender has left, its first epoch may take grantTimeout to get a grant. A later grant could supersede the
-	// sender's next connection, which asks for its own after one segment. With a grant it may be queued for finishTimeout.
+	// sender's next connection, which asks for its own after one segment. A queued one gets finishTimeout.
 	grantTimeout  = 500 * time.Millisecond
 	finishTimeout = 10 * time.Second
 	// suspendTimeout is how long an encoder's error waits for the last acknowledgements.

@@ -37,7 +37,7 @@ type ladderStage struct {
 	ladder        *derivedLadder // nil until job has output
 	isOnAir       bool           // chunks have ladder's layout
 
-	// isRequested: the machine was asked at requestedAt for the ladder if it is not on air, and otherwise for the source.
+	// isRequested: the machine was asked at requestedAt for the ladder, or if that is on air for the source.
 	isRequested bool
 	requestedAt time.Time
 
@@ -113,7 +113,8 @@ func (s *ladderStage) changeLayout(chunk *broadcasting.Input, isNeeded bool) {
 func (s *ladderStage) startJob(chunk *broadcasting.Input) {
 	video := chunk.Layout.GetSoleVideo()
 	if s.audioBitrate = chunk.Layout.GetAudio().Bitrate; s.audioBitrate == 0 {
-		s.audioBitrate = max(broadcasting.TypicalAudioBitrate, uint64(8*float64(chunk.GetAudioSize())/max(chunk.Duration, 200*time.Millisecond).Seconds()))
+		measured := 8 * float64(chunk.GetAudioSize()) / max(chunk.Duration, 200*time.Millisecond).Seconds()
+		s.audioBitrate = max(broadcasting.TypicalAudioBitrate, uint64(measured))
 	}
 	plan, err := transcode.Plan{}, errors.New("the encoder has announced several video tracks")
 	if video != nil {

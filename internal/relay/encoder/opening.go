@@ -1,6 +1,7 @@
 package encoder
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -65,10 +66,7 @@ func (b *broadcaster) stopOpening() showPublisher {
 func (b *broadcaster) pollOpening(delay time.Duration) error {
 	pending := b.opening
 	if pending == nil {
-		if refusal, isRefused := errors.AsType[*wire.Refusal](context.Cause(b.waitContext)); isRefused {
-			return refusal
-		}
-		return sleep(b.waitContext, delay)
+		return cmp.Or(b.getWaitRefusal(), sleep(b.waitContext, delay))
 	}
 	if !waitForClose(pending.done, delay) {
 		if pending.isQueued.Load() {
@@ -77,14 +75,20 @@ func (b *broadcaster) pollOpening(delay time.Duration) error {
 		return nil
 	}
 	b.opening = nil
-	if refusal, isRefused := errors.AsType[*wire.Refusal](context.Cause(b.waitContext)); pending.err != nil && isRefused {
-		return refusal
-	} else if pending.err != nil {
-		return pending.err
+	if pending.err != nil {
+		return cmp.Or(b.getWaitRefusal(), pending.err)
 	}
 	b.publisher = pending.publisher
 	b.machine.HandleOpened(time.Now(), countingPublisher{b.publisher, &b.storage})
 	return b.machine.Advance(time.Now())
+}
+
+// getWaitRefusal returns the refusal with which reviewWait has given up, or nil.
+func (b *broadcaster) getWaitRefusal() error {
+	if refusal, isRefused := errors.AsType[*wire.Refusal](context.Cause(b.waitContext)); isRefused {
+		return refusal
+	}
+	return nil
 }
 
 // waitForClose reports whether done is closed within timeout.
@@ -158,6 +162,7 @@ func (m *eventMonitor) reviewWait(cause error) {
 		return
 	}
 	if refusal.Reason == diskSpaceReason || time.Since(m.waitingSince) > maxAdmissionWait {
-		m.cancelWait(&wire.Refusal{Code: wire.CodeUnavailable, Message: "the broadcast is not on air: " + refusal.Message})
+		message := "the broadcast is not on air: " + refusal.Message
+		m.cancelWait(&wire.Refusal{Code: wire.CodeUnavailable, Message: message})
 	}
 }

@@ -128,8 +128,8 @@ func TestQueuedEpochsAreStoredAfterATakeover(t *testing.T) {
 	b.writeChunks(2, 0)
 	for _, g := range c.gateways {
 		g.capacity.setDecide(func(request forwarding.Request) forwarding.Decision {
-			isBackfill := request.Stream != "shop"
-			return forwarding.Decision{Admit: isBackfill || request.Cost <= testGatewayCost, RetryAfter: 100 * time.Millisecond}
+			isAdmitted := request.Stream != "shop" || request.Cost <= testGatewayCost // a backfill has another name
+			return forwarding.Decision{Admit: isAdmitted, RetryAfter: 100 * time.Millisecond}
 		})
 	}
 	b.forceLadder()

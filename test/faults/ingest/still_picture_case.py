@@ -20,7 +20,9 @@ from rtmp_client import RtmpClient, is_picture, read_tags
 from slides_case import compute_bitrate
 
 
-def judge_still_picture(start: float, end: float, keyframe_interval: int, pauses_directory: bool = False, caps_bitrate: bool = False) -> None:
+def judge_still_picture(
+    start: float, end: float, keyframe_interval: int, pauses_directory: bool = False, caps_bitrate: bool = False
+) -> None:
     options = ["-vsync", "vfr", "-preset", "veryfast", "-bf", "0", "-sc_threshold", "0", "-max_interleave_delta", "0"]
     video_filter = f",select='not(between(t,{start},{end}))'"
     tags = read_tags(encode_media("input.flv", 12, *options, "-g", str(keyframe_interval), video_filter=video_filter))

@@ -83,7 +83,7 @@ func (m *Machine) IsBacklogFull() bool {
 	return (m.isOpening && !m.config.ConfirmsStorage) || m.exceedsBacklogLimit()
 }
 
-// TrimBacklog drops the oldest segments of a full backlog. The driver calls it after each chunk, unless the input waits.
+// TrimBacklog drops the oldest segments of a full backlog. It follows each chunk, unless the input waits.
 func (m *Machine) TrimBacklog() {
 	for m.IsBacklogFull() {
 		first, _ := m.getFirstSegment()

@@ -84,7 +84,7 @@ func (m *Machine) reviewBorrowing(now time.Time) {
 	case state == publishing.LadderReady:
 		m.current.state = epochGroupTooLarge
 	case state != publishing.LadderPending || now.Sub(m.next.requestedAt) > borrowTimeout:
-		m.config.Logger.Info("no higher bitrate was admitted for a still picture, so the pictures after it may be dropped")
+		m.config.Logger.Info("no higher bitrate was admitted, so pictures after the still picture may be dropped")
 		m.cancelRequest()
 		m.borrowRetryAt = now.Add(borrowBackoff)
 	}

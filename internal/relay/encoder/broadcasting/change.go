@@ -66,7 +66,8 @@ func (m *Machine) switchEpoch() (hasChanged bool, err error) {
 	if next.kind == changeLayout {
 		m.config.Logger.Info("changed the ladder", "epoch", epoch, "renditions", next.renditions)
 	} else {
-		m.config.Logger.Info("reopening the broadcast", "reason", previous.state, "epoch", epoch, "renditions", next.renditions)
+		m.config.Logger.Info("reopening the broadcast",
+			"reason", previous.state, "epoch", epoch, "renditions", next.renditions)
 	}
 	return true, nil
 }
@@ -169,7 +170,8 @@ func (m *Machine) removeDerived(layout *media.Layout) {
 // if the show is not steady in such a layout. See wire.LadderTerms for isWithdrawal.
 func (m *Machine) RequestLayout(now time.Time, layout *media.Layout, isWithdrawal bool) bool {
 	current := &m.current
-	if m.publisher == nil || m.next != nil || current.state != epochOpen || getSource(layout) != getSource(current.layout) {
+	isSteady := m.publisher != nil && m.next == nil && current.state == epochOpen
+	if !isSteady || getSource(layout) != getSource(current.layout) {
 		return false
 	}
 	next := newEpoch(layout, current.replaceDerived(layout).clamp())

@@ -52,7 +52,7 @@ type captureClock struct {
 	paceStart  time.Duration
 }
 
-// addChunk follows the arrival of input. A recording is read ahead, and counts as captured when it is due, which is now.
+// addChunk follows the arrival of input. A recording is read ahead, and counts as captured when it is due.
 func (c *captureClock) addChunk(now time.Time, input *Input, isRecorded bool) {
 	end, arrivedAt := input.GetEndTime(), input.PackagedAt
 	if isRecorded {

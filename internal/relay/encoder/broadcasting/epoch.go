@@ -18,14 +18,14 @@ const (
 	epochOpen          epochState = iota
 	epochLayoutChanged            // a chunk has other codec parameters or renditions
 	epochBitrateExceeded
-	epochBurstExhausted // only by repeated pictures
+	epochBurstExhausted // by repeated pictures, or see cappedBurstCount
 	epochGroupTooLarge  // see borrowBurst
 )
 
 func (s epochState) String() string {
 	return [...]string{
 		"the stream stayed far below its declared bitrate", "new codec parameters or renditions",
-		"the stream outgrew its declared bitrate", "the pictures that follow a still picture need another burst",
+		"the stream outgrew its declared bitrate", "the stream needs another burst allowance",
 		"the pictures that follow a still picture need a higher bitrate",
 	}[s]
 }
@@ -34,11 +34,11 @@ func (s epochState) String() string {
 type epoch struct {
 	layout *media.Layout
 	declaration
-	state epochState
-	usage usageWindow
-	// limiter is the gateway's. inputLimiter is the same without repeated pictures, since the declaration was made.
-	limiter, inputLimiter wire.BitrateLimiter
-	hasChunk              bool
+	state        epochState
+	usage        usageWindow
+	limiter      wire.BitrateLimiter // the gateway's
+	inputLimiter inputLimiter        // since the declaration was made
+	hasChunk     bool
 	// splitChunks are those that it has taken of the segment which it could not finish.
 	splitChunks []media.Chunk
 
@@ -48,10 +48,12 @@ type epoch struct {
 }
 
 func newEpoch(layout *media.Layout, declared declaration) epoch {
-	return epoch{layout: layout, declaration: declared, limiter: declared.newLimiter(), inputLimiter: declared.newLimiter()}
+	return epoch{
+		layout: layout, declaration: declared, limiter: declared.newLimiter(), inputLimiter: newInputLimiter(declared),
+	}
 }
 
-// continueWith returns an epoch that only repeated pictures have caused, so the encoder's own bytes stay charged.
+// continueWith returns an epoch of the same input bitrate, so the encoder's own bytes stay charged.
 func (e *epoch) continueWith(declared declaration) epoch {
 	next := newEpoch(e.layout, declared)
 	next.ownDeclaration, next.repeatedUntil = e.ownDeclaration, e.repeatedUntil
@@ -68,7 +70,7 @@ func (e *epoch) chargeChunk(chunk *media.Chunk) bool {
 		return false
 	}
 	inputLimiter := e.inputLimiter
-	fitsInput := inputLimiter.Charge(chunk.OmitRepeatedSizes()) == nil
+	fitsInput := inputLimiter.chargeChunk(chunk)
 	switch {
 	case e.limiter.Charge(&chunk.Chunk) == nil:
 		e.inputLimiter, e.hasChunk = inputLimiter, true

@@ -26,8 +26,8 @@ type Config struct {
 	IsRecorded bool
 	// ConfirmsStorage keeps what arrives before the first admission, since the sender is told that all is stored.
 	ConfirmsStorage bool
-	// Open starts a show with renditions, in place of any that is not admitted yet. The driver later calls HandleOpened,
-	// and before that HandleQueued whenever the cluster makes it wait. Open must not call the Machine.
+	// Open starts a show with renditions, in place of any that is not admitted yet. The driver later calls
+	// HandleOpened, and before that HandleQueued while the cluster makes it wait. Open must not call the Machine.
 	Open   func(renditions []segment.Rendition)
 	Logger *slog.Logger
 }

@@ -9,7 +9,7 @@ import (
 // takeover gets no error, and its last media may still be unread, since input is deferred and paced.
 const takeoverReadTime = 300 * time.Millisecond
 
-// takeover holds back the chunks that arrive after the show was superseded, until it is known whether the input had ended.
+// takeover holds back the chunks of a superseded show, until it is known whether its input had ended.
 type takeover struct {
 	err          error
 	noticedAt    time.Time

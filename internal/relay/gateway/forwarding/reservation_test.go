@@ -30,7 +30,8 @@ func TestNextEpochNeedsOnlyItsIncrease(t *testing.T) {
 			expected = max(cost, 8)
 		}
 		if next.admit(capacity, Request{Cost: cost}, first).Admit != isAdmitted || capacity.reserved != expected {
-			t.Errorf("cost %v: %v is reserved, expected %v and admission %v", cost, capacity.reserved, expected, isAdmitted)
+			t.Errorf("cost %v: %v is reserved, expected %v and admission %v",
+				cost, capacity.reserved, expected, isAdmitted)
 		}
 	}
 }
