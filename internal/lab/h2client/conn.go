@@ -77,10 +77,8 @@ type Stream struct {
 
 // Conn is one connection. It is not safe for concurrent use.
 type Conn struct {
-	authority string
-	framer    *http2.Framer
-	encoder   *hpack.Encoder
-	encoded   bytes.Buffer
+	framer  *http2.Framer
+	encoder *requestEncoder
 	// streams lists the open streams by ID.
 	streams      []*Stream
 	nextStreamID uint32
@@ -91,8 +89,7 @@ type Conn struct {
 // NewConn writes the preface to output, which then gets one Write for each frame, as Chromium's socket does.
 // Conn ignores write errors: the owner of output detects them and calls Fail.
 func NewConn(authority string, output io.Writer) *Conn {
-	c := &Conn{authority: authority, nextStreamID: 1}
-	c.encoder = hpack.NewEncoder(&c.encoded)
+	c := &Conn{encoder: newRequestEncoder(authority), nextStreamID: 1}
 	c.decoder = hpack.NewDecoder(headerTableSize, c.addField)
 	c.decoder.SetMaxStringLength(maxHeaderListSize)
 	c.framer = http2.NewFramer(output, &c.frameReader)
@@ -122,17 +119,8 @@ func (c *Conn) Get(target string, handler Handler) *Stream {
 	c.nextStreamID += 2
 	c.streams = append(c.streams, stream)
 
-	c.encoded.Reset()
-	c.encoder.WriteField(hpack.HeaderField{Name: ":method", Value: "GET"})
-	c.encoder.WriteField(hpack.HeaderField{Name: ":authority", Value: c.authority})
-	c.encoder.WriteField(hpack.HeaderField{Name: ":scheme", Value: "https"})
-	// Chromium keeps the path out of the dynamic table.
-	c.encoder.WriteField(hpack.HeaderField{Name: ":path", Value: target, Sensitive: true})
-	for _, field := range BrowserHeaders {
-		c.encoder.WriteField(field)
-	}
 	c.framer.WriteHeaders(http2.HeadersFrameParam{
-		StreamID: stream.id, BlockFragment: c.encoded.Bytes(), EndStream: true, EndHeaders: true,
+		StreamID: stream.id, BlockFragment: c.encoder.encodeRequest(target), EndStream: true, EndHeaders: true,
 		Priority: http2.PriorityParam{Exclusive: true, Weight: fetchWeight},
 	})
 	return stream

@@ -100,7 +100,7 @@ func (c *Conn) handleFrame(frame http2.Frame) error {
 		c.resetStreamsAbove(frame.LastStreamID, ErrNotProcessed)
 	case *http2.SettingsFrame:
 		if size, isSet := frame.Value(http2.SettingHeaderTableSize); isSet {
-			c.encoder.SetMaxDynamicTableSize(size)
+			c.encoder.setTableSize(size)
 		}
 		if !frame.IsAck() {
 			c.framer.WriteSettingsAck()
