@@ -13,6 +13,8 @@ import (
 // Request is one GET request.
 type Request struct {
 	URL *url.URL
+	// Relay and Target are GetRelay(URL) and URL.RequestURI().
+	Relay, Target string
 	// Handle belongs to the driver.
 	Handle any
 

@@ -25,7 +25,7 @@ func (p *Player) handleRefusal(now time.Duration, request *Request, response Res
 	if p.config.UseSteering && json.Unmarshal(response.Body, &refusal) == nil {
 		p.ticket, delay = refusal.Ticket, cmp.Or(time.Duration(refusal.RetryAfterMs)*time.Millisecond, delay)
 	}
-	p.observer.OnRefusal(GetRelay(request.URL), delay > 0)
+	p.observer.OnRefusal(request.Relay, delay > 0)
 	p.nextLoadAt = now + cmp.Or(p.config.RetryInterval, max(delay, retryDelay))
 }
 
@@ -53,7 +53,7 @@ func (p *Player) handleError(now time.Duration, request *Request, response Respo
 	case response.Status == http.StatusNotFound || response.Status == http.StatusGone:
 		failures.goneCount++
 	case response.Status != 0 && request.kind == kindMedia:
-		failures.refusingRelay, failures.hasHint = GetRelay(request.URL), response.RetryAfter > 0
+		failures.refusingRelay, failures.hasHint = request.Relay, response.RetryAfter > 0
 	}
 	// It discards its playlist, and so depends on no relay until it has another.
 	p.setDependencies(nil)

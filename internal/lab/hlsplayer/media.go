@@ -84,7 +84,7 @@ func (p *Player) fetchNext(now time.Duration) {
 			p.isAfterMark = true
 			hasMoreMedia := slices.ContainsFunc(p.playlist.listFrom(p.next.number), listedSegment.isOwn)
 			if p.segmentRelay != "" && !hasMoreMedia { // a gap needs only the relay of the playlist
-				p.setSegmentRelay(GetRelay(p.playlistURL))
+				p.setSegmentRelay(p.playlistRelay)
 			}
 			p.passSegment()
 		case listed != nil && (isReceived || uri == ""):
@@ -147,7 +147,7 @@ func (p *Player) passSegment() {
 
 func (p *Player) requestMedia(now time.Duration, media download, kind requestKind) {
 	uri := media.uri
-	address, err := p.playlistURL.Parse(uri)
+	address, err := p.locator.resolveURI(p.playlistURL, uri)
 	if err != nil {
 		p.end(err.Error())
 		return
@@ -178,7 +178,7 @@ func (p *Player) cancelWithdrawnHint() {
 func (p *Player) getRelayOf(uri string) string {
 	scheme, rest, isAbsolute := strings.Cut(uri, "://")
 	if !isAbsolute {
-		return GetRelay(p.playlistURL)
+		return p.playlistRelay
 	}
 	host, _, _ := strings.Cut(rest, "/")
 	return uri[:len(scheme)+len("://")+len(host)]
@@ -195,7 +195,7 @@ func (p *Player) reportDependencies() {
 	if !p.isAdmitted {
 		return
 	}
-	relays := []string{GetRelay(p.variants[p.variantIndex].url)}
+	relays := append(make([]string, 0, 4), p.variants[p.variantIndex].relay)
 	addRelay := func(uri string) {
 		// OnAccept has reported the relay of the segments.
 		if relay := p.getRelayOf(uri); relay != p.segmentRelay && !slices.Contains(relays, relay) {
@@ -218,7 +218,7 @@ func (p *Player) reportDependencies() {
 
 func (p *Player) setDependencies(relays []string) {
 	if !slices.Equal(relays, p.dependencies) {
-		p.dependencies = relays
+		p.dependencies = slices.Clone(relays)
 		p.observer.OnDependencies(slices.Clone(relays))
 	}
 }

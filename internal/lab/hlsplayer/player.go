@@ -67,12 +67,14 @@ type Player struct {
 	failures     failureRound
 
 	// playlist is the latest of the selected variant, which came from playlistURL. It is empty after an error.
-	playlist    *mediaPlaylist
-	playlistURL *url.URL
-	reloadAt    time.Duration
-	isAdmitted  bool
+	playlist      *mediaPlaylist
+	playlistURL   *url.URL
+	playlistRelay string
+	reloadAt      time.Duration
+	isAdmitted    bool
 	progress
-	path pathState
+	path    pathState
+	locator locator
 	// segmentRelay is "" before the admission, and after an error.
 	segmentRelay string
 	dependencies []string
@@ -149,6 +151,7 @@ func (p *Player) getSlot(request *Request) **Request {
 
 func (p *Player) startRequest(now time.Duration, request *Request) {
 	request.startedAt = now
+	request.Relay, request.Target = p.locator.formatURL(request.URL)
 	*p.getSlot(request) = request
 	p.driver.Open(request)
 }
@@ -181,17 +184,20 @@ func (p *Player) needsPlaylist() bool {
 
 func (p *Player) loadPlaylist(now time.Duration) {
 	if len(p.variants) == 0 {
-		address := addParameter(p.config.Entries[p.entryIndex], "ticket", p.ticket)
+		address := p.config.Entries[p.entryIndex]
+		if p.ticket != "" {
+			address = addQuery(address, "ticket="+url.QueryEscape(p.ticket))
+		}
 		p.startRequest(now, &Request{URL: address, kind: kindMultivariant})
 		return
 	}
 	address := p.variants[p.variantIndex].url
 	switch edge := p.playlist.getLiveEdge(); {
 	case p.playlist.canBlockReload && p.isLowLatency():
-		address = addParameter(address, "_HLS_msn", strconv.FormatInt(edge.number, 10))
-		address = addParameter(address, "_HLS_part", strconv.Itoa(edge.partIndex))
+		number, partIndex := strconv.FormatInt(edge.number, 10), strconv.Itoa(edge.partIndex)
+		address = addQuery(address, "_HLS_msn="+number+"&_HLS_part="+partIndex)
 	case p.playlist.canBlockReload && p.next.number >= 0:
-		address = addParameter(address, "_HLS_msn", strconv.FormatInt(p.next.number, 10))
+		address = addQuery(address, "_HLS_msn="+strconv.FormatInt(p.next.number, 10))
 	case now < p.reloadAt:
 		p.nextLoadAt = p.reloadAt
 		return
@@ -199,15 +205,13 @@ func (p *Player) loadPlaylist(now time.Duration) {
 	p.startRequest(now, &Request{URL: address, kind: kindMedia})
 }
 
-// addParameter returns address unchanged if value is empty.
-func addParameter(address *url.URL, name, value string) *url.URL {
+// addQuery returns address with further parameters, which must be escaped.
+func addQuery(address *url.URL, parameters string) *url.URL {
 	extended := *address
-	if value != "" && extended.RawQuery != "" {
+	if extended.RawQuery != "" {
 		extended.RawQuery += "&"
 	}
-	if value != "" {
-		extended.RawQuery += name + "=" + url.QueryEscape(value)
-	}
+	extended.RawQuery += parameters
 	return &extended
 }
 
@@ -317,6 +321,7 @@ func (p *Player) handleMedia(now time.Duration, request *Request) error {
 	}
 	previous := p.playlist
 	p.playlist, p.playlistURL, p.reloadAt = playlist, request.URL, now+playlist.targetDuration
+	p.playlistRelay = request.Relay
 	if !p.isAdmitted {
 		p.checkAdmission()
 	}

@@ -16,9 +16,10 @@ const defaultPathway = "."
 
 // level is one EXT-X-STREAM-INF.
 type level struct {
-	url       *url.URL
-	stableID  string
-	bandwidth int
+	url *url.URL
+	// relay is GetRelay(url).
+	relay, stableID string
+	bandwidth       int
 }
 
 // variant is one of the redundant sources of a stream, at its selected level.
@@ -187,7 +188,10 @@ func parseMultivariant(base *url.URL, text string) (playlist multivariantPlaylis
 			next = level{stableID: findAttribute(value, "STABLE-VARIANT-ID")}
 			next.bandwidth, err = strconv.Atoi(findAttribute(value, "BANDWIDTH"))
 		case "":
-			next.url, err = base.Parse(value)
+			if next.url, err = base.Parse(value); err != nil {
+				return err
+			}
+			next.relay = GetRelay(next.url)
 			playlist.addLevel(pathway, next)
 			highestBandwidth = max(highestBandwidth, next.bandwidth)
 		}

@@ -61,7 +61,8 @@ func (m *steeringManifest) addClones(variants []variant) []variant {
 		added := variants[baseIndex]
 		added.pathway, added.levels = clone.ID, slices.Clone(added.levels)
 		for index, base := range added.levels {
-			added.levels[index].url = clone.Replacement.replaceURL(base)
+			address := clone.Replacement.replaceURL(base)
+			added.levels[index].url, added.levels[index].relay = address, GetRelay(address)
 		}
 		added.selectLevel(added.bandwidth)
 		variants = append(variants, added)

@@ -31,7 +31,7 @@ type hlsRequest struct {
 func (p *hlsPlayer) Open(request *hlsplayer.Request) {
 	opened := &hlsRequest{player: p.Player, request: request}
 	request.Handle = opened
-	opened.exchange = p.agent.startExchange(hlsplayer.GetRelay(request.URL), request.URL.RequestURI(), opened)
+	opened.exchange = p.agent.startExchange(request.Relay, request.Target, opened)
 }
 
 // Close implements hlsplayer.Driver.
