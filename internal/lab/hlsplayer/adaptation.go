@@ -25,12 +25,15 @@ type pathState struct {
 // setLevels follows a new multivariant playlist, whose variants are at their highest level.
 func (p *Player) setLevels() {
 	path := &p.path
+	wasLowered := path.levelIndex < len(path.bandwidths)-1
 	path.bandwidths = nil
 	for _, listed := range p.variants[0].levels {
 		path.bandwidths = append(path.bandwidths, float64(listed.bandwidth))
 	}
 	path.levelIndex = len(path.bandwidths) - 1
-	p.followStepDown()
+	if !p.followStepDown() && wasLowered {
+		p.config.OnLevelChange(path.levelIndex)
+	}
 }
 
 // followStepDown moves every variant to the level that the path carries, and reports whether that is another one.

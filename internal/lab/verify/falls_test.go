@@ -77,6 +77,8 @@ func TestMaxMissedCoversOnlyTheFirstRepetition(t *testing.T) {
 					v.MarkTargeted(toDuration(21), 0, repetitionIndex)
 				} else {
 					f.addFault(0, "edge-0", 21, 22).RepetitionIndex = repetitionIndex
+					otherS := 36 - 30*float64(repetitionIndex)
+					f.addFault(0, "edge-0", otherS, otherS+1).RepetitionIndex = 1 - repetitionIndex
 				}
 				v.RecordGap(toDuration(24), makeSequence(1, 20), makeSequence(1, 20))
 			})
@@ -114,6 +116,28 @@ func TestOnlyAFallThatTheViewerChoseIsAllowed(t *testing.T) {
 		})
 		if count := f.judgeRun().Violations[ForcedDowngrade]; count != test.expected {
 			t.Errorf("%s: got %d forced_downgrade, expected %d", name, count, test.expected)
+		}
+	}
+}
+
+func TestRepeatedFaultMustFireEveryTime(t *testing.T) {
+	const fault = "{at_s: 21, action: pause, target: {tier: edge}, for_s: 1, repeat: {every_s: 5, count: 3}}"
+	for name, test := range map[string]struct {
+		eventCount, firstSkippedIndex int
+		isPassExpected                bool
+	}{
+		"all firings":              {3, 3, true},
+		"target removed meanwhile": {3, 1, true},
+		"target removed before":    {3, 0, false},
+		"missing firing":           {2, 3, false},
+	} {
+		f := newFixture(t, "faults: ["+fault+"]")
+		for index := range test.eventCount {
+			event := f.addFault(0, "edge-1", float64(22+5*index), float64(23+5*index))
+			event.RepetitionIndex, event.Skipped = index, index >= test.firstSkippedIndex
+		}
+		if report := f.judgeRun(); report.Passed != test.isPassExpected {
+			t.Errorf("%s: passed is %v, with problems %q", name, report.Passed, report.Problems)
 		}
 	}
 }

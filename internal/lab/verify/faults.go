@@ -48,8 +48,33 @@ func (r *run) resolveFaults() error {
 		for _, event := range host.Faults {
 			r.addFaultEvent(event)
 		}
+		r.checkRepetitions(host.Faults)
 	}
 	return nil
+}
+
+// checkRepetitions reports each series of a fault with repeat that lacks a firing.
+func (r *run) checkRepetitions(events []FaultEvent) {
+	type series struct {
+		faultIndex int
+		node       string
+	}
+	var listed []series
+	counts := map[series]int{}
+	for _, event := range events {
+		key := series{event.FaultIndex, event.Node}
+		if counts[key]++; counts[key] == 1 && r.scenario.Faults[event.FaultIndex].Repeat != nil {
+			listed = append(listed, key)
+		}
+	}
+	mayBeCutOff := func(instant time.Duration) bool { return instant+faultLogDelay > r.scenario.Duration() }
+	for _, key := range listed {
+		expected := slices.DeleteFunc(r.scenario.ListRepetitions(key.faultIndex, key.node), mayBeCutOff)
+		if counts[key] < len(expected) {
+			r.addProblem("faults[%d] fired %d times on %s, expected %d",
+				key.faultIndex, counts[key], key.node, len(expected))
+		}
+	}
 }
 
 func (r *run) addFaultEvent(event FaultEvent) {
@@ -59,7 +84,7 @@ func (r *run) addFaultEvent(event FaultEvent) {
 	switch {
 	case event.Error != "":
 		r.addProblem("faults[%d] (%s at %g s) failed: %s", event.FaultIndex, fault.Action, fault.AtS, event.Error)
-	case event.Skipped && (fault.Target.SameAs != "" || fault.Repeat != nil), lacksNode && hasHitClients:
+	case event.Skipped && (fault.Target.SameAs != "" || event.RepetitionIndex > 0), lacksNode && hasHitClients:
 	case lacksNode:
 		r.addProblem("faults[%d] (%s at %g s) had no target: %q is skipped or not a node", event.FaultIndex, fault.Action, fault.AtS, event.Node)
 	default:
