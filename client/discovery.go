@@ -30,8 +30,9 @@ const (
 // discoverer learns further entry relays while a client has to wait. A client that is admitted at once
 // makes no request: its session record has fallbacks. It is safe for concurrent use.
 type discoverer struct {
-	dialer  viewerDialer
-	entries []string // as configured
+	dialer viewerDialer
+	// These are as configured.
+	entries, backupEntries []string
 
 	mutex      sync.Mutex
 	discovered []string // replaced, never modified
@@ -41,7 +42,7 @@ type discoverer struct {
 func (d *discoverer) getDiscovered() []string {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return d.discovered
+	return slices.Concat(d.backupEntries, d.discovered)
 }
 
 // takeTurn reports whether the caller should call fetchEntries now. isAnswered says that a relay has refused the client.

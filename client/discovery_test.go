@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -87,5 +88,41 @@ func TestUnansweredClientDiscoversOtherRegions(t *testing.T) {
 	entries := wire.Entries{Region: "north", Regions: map[string][]string{"north": own, "south": {"https://south"}}}
 	if selected := selectEntries(entries, own[0]); !slices.Contains(selected, "https://south") {
 		t.Errorf("selected %q, expected a relay of another region among them", selected)
+	}
+}
+
+func TestClientsWithSilentEntriesReachTheirBackup(t *testing.T) {
+	backup := startViewerRelay(t, func(w http.ResponseWriter, r *http.Request, _ wire.WatchRequest) []byte {
+		(&Refusal{Code: wire.CodeBadRequest, Message: "reached"}).WriteResponse(w)
+		return nil
+	})
+	entries := []string{"https://a.invalid", "https://b.invalid", "https://c.invalid"}
+	tlsConfig := backup.Client().Transport.(*http.Transport).TLSClientConfig
+	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		if address != backup.Listener.Addr().String() {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	viewer, viewerErr := NewViewer(ViewerOptions{
+		Entries: entries, BackupEntries: []string{backup.URL}, Stream: "shop", Dial: dial, TLSConfig: tlsConfig,
+	})
+	for viewerErr == nil {
+		_, viewerErr = viewer.ReadEvent(ctx)
+	}
+	_, publisherErr := OpenPublisher(ctx, PublisherOptions{
+		Entries: entries, BackupEntries: []string{backup.URL}, Stream: "shop", Token: "token", Format: FormatFMP4,
+		Renditions: []Rendition{{Name: "low", Bitrate: 1}}, Dial: dial, TLSConfig: tlsConfig,
+	})
+	for name, err := range map[string]error{"viewer": viewerErr, "publisher": publisherErr} {
+		if refusal, _ := errors.AsType[*Refusal](err); refusal == nil || refusal.Message != "reached" {
+			t.Errorf("the %s ended with %v, expected the refusal of the backup", name, err)
+		}
+	}
+	if _, err := NewViewer(ViewerOptions{Entries: entries, BackupEntries: []string{"http://plain"}, Stream: "shop"}); err == nil {
+		t.Error("a viewer with HTTPS entries accepted a plain backup")
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"net/url"
 	"strings"
+
+	"github.com/vokalo-live/vokalo/internal/clientcore/race"
 )
 
 // normalizeEntries validates base URLs, and returns a copy without trailing slashes.
@@ -20,4 +22,18 @@ func normalizeEntries(entries []string) (normalized []string, err error) {
 		normalized = append(normalized, strings.TrimSuffix(entry, "/"))
 	}
 	return normalized, nil
+}
+
+// normalizeBackupEntries is normalizeEntries for a list that may be empty. firstEntry is as for race.IsAllowedURL.
+func normalizeBackupEntries(entries []string, firstEntry string) ([]string, error) {
+	if len(entries) == 0 {
+		return nil, nil
+	}
+	normalized, err := normalizeEntries(entries)
+	for _, entry := range normalized {
+		if !race.IsAllowedURL(entry, firstEntry) {
+			return nil, fmt.Errorf("backup entry %q is plain HTTP, expected HTTPS like the entry %q", entry, firstEntry)
+		}
+	}
+	return normalized, err
 }

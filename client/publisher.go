@@ -84,6 +84,7 @@ func newPublisher(ctx context.Context, options PublisherOptions) (*Publisher, pu
 		opened: make(chan struct{}), stopped: make(chan struct{}), done: make(chan struct{}),
 	}
 	p.discoverer = discoverer{dialer: newViewerDialer(options.Dial, options.TLSConfig), entries: options.Entries}
+	p.discoverer.backupEntries = options.BackupEntries
 	p.discoverer.dialer.getTLSConfig = options.GetTLSConfig
 	return p, publishing.Config{
 		Entries: options.Entries, Discovered: p.discoverer.getDiscovered, Seed: rand.Uint64(),

@@ -23,8 +23,10 @@ type PublisherOptions struct {
 	// Entries are base URLs of relays, such as "http://192.0.2.1:8080". Some may be down.
 	// One is enough: with fewer than three, a publisher that has to wait discovers more.
 	Entries []string
-	Stream  string
-	Token   string // publish token for Stream
+	// BackupEntries are tried when no entry answers. Give names that outlive the loss of the entries' region.
+	BackupEntries []string
+	Stream        string
+	Token         string // publish token for Stream
 
 	Format     string      // of the payloads, such as FormatFMP4
 	Renditions []Rendition // in ascending order of Bitrate
@@ -74,6 +76,9 @@ func (o *PublisherOptions) applyDefaults() error {
 		return err
 	}
 	o.Entries, o.Renditions = entries, slices.Clone(o.Renditions)
+	if o.BackupEntries, err = normalizeBackupEntries(o.BackupEntries, entries[0]); err != nil {
+		return err
+	}
 	if o.ResendBuffer < 0 {
 		return fmt.Errorf("option ResendBuffer is %v, expected 0 or more", o.ResendBuffer)
 	}

@@ -35,7 +35,7 @@ func NewViewer(options ViewerOptions) (*Viewer, error) {
 		return nil, err
 	}
 	v := &Viewer{driver: viewerDriver{dialer: newViewerDialer(options.Dial, options.TLSConfig), inputs: make(chan viewerInput)}, start: time.Now()}
-	v.driver.discoverer = discoverer{dialer: v.driver.dialer, entries: options.Entries}
+	v.driver.discoverer = discoverer{dialer: v.driver.dialer, entries: options.Entries, backupEntries: options.BackupEntries}
 	v.queue.hasParts, v.queue.startDiscovery = options.Parts, v.driver.startDiscovery
 	v.machine = playback.NewMachine(playback.Config{Entries: options.Entries, Discovered: v.driver.discoverer.getDiscovered, Seed: rand.Uint64(), Request: wire.WatchRequest{
 		Stream: options.Stream, Rendition: options.Rendition, AcceptLower: options.AcceptLower,

@@ -25,8 +25,10 @@ type ViewerOptions struct {
 	// be down. If the first is HTTPS, the viewer follows no relay to plain HTTP.
 	// One is enough: with fewer than three, a viewer that has to wait discovers more.
 	Entries []string
-	Stream  string
-	Token   string // playback token, if the cluster requires one
+	// BackupEntries are tried when no entry answers. Give names that outlive the loss of the entries' region.
+	BackupEntries []string
+	Stream        string
+	Token         string // playback token, if the cluster requires one
 
 	// Rendition is a rendition's name. Empty means the highest.
 	Rendition string
@@ -49,7 +51,10 @@ func (o *ViewerOptions) validate() (err error) {
 	if err := segment.ValidateStreamName(o.Stream); err != nil {
 		return err
 	}
-	o.Entries, err = normalizeEntries(o.Entries)
+	if o.Entries, err = normalizeEntries(o.Entries); err != nil {
+		return err
+	}
+	o.BackupEntries, err = normalizeBackupEntries(o.BackupEntries, o.Entries[0])
 	return err
 }
 

@@ -51,6 +51,7 @@ func newPublishCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringSliceVar(&options.Entries, "relay", nil, "base URL of an entry relay; repeat it, or separate several with commas")
+	flags.StringSliceVar(&options.BackupEntries, "backup-relay", nil, "base URL to try when no entry relay answers")
 	flags.StringVar(&options.Token, "token", "", "publish token from vokalo token (default $"+publishTokenVariable+")")
 	flags.BoolVar(&options.Pinned, "pin", false, "ask the entry relay not to redirect")
 	flags.BoolVar(&options.AcceptLower, "accept-lower", false, "in a full cluster, start with only the lowest rendition instead of waiting")

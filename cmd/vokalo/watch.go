@@ -49,6 +49,7 @@ func newWatchCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringSliceVar(&options.Entries, "relay", nil, "base URLs of entry relays, such as http://127.0.0.1:8080")
+	flags.StringSliceVar(&options.BackupEntries, "backup-relay", nil, "base URL to try when no entry relay answers")
 	flags.StringVar(&options.Rendition, "rendition", "", "name of the rendition (default: the highest)")
 	flags.BoolVar(&options.AcceptLower, "accept-lower", false, "start at a lower rendition if that avoids the queue")
 	flags.BoolVar(&options.Parts, "parts", false, "receive, print and write each part as it is captured, about a second sooner than whole segments")

@@ -37,9 +37,14 @@ class Discovery {
     this.#configured = configured;
   }
 
-  /** Returns the configured relays in random order, and then the discovered ones. */
-  listRelays() {
-    return [...new Set([...shuffleCopy(this.#configured), ...this.#discovered])];
+  /**
+   * Returns the configured relays in random order, and then the discovered ones. The first backup comes second, since
+   * the configured relays may be down together and each costs a second.
+   * @param {string[]} backups
+   */
+  listRelays(backups) {
+    const [first, ...others] = shuffleCopy(this.#configured);
+    return [...new Set([first, ...backups.slice(0, 1), ...others, ...backups, ...this.#discovered])];
   }
 
   /** @param {string} relay to ask; the browser may still have a connection to it */

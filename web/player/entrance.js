@@ -10,6 +10,7 @@ import { raceCandidates } from "./race.js";
 /**
  * @typedef {object} JoinOptions
  * @property {string[]} relays base URLs of entry relays
+ * @property {string[]} [backupRelays] base URLs that outlive the loss of their region
  * @property {string} stream
  * @property {string | null | (() => Promise<string | null>)} [token] playback token, or a function for a fresh one
  * @property {string} [rendition] name of the preferred rendition; default: the highest
@@ -92,9 +93,9 @@ export class Entrance {
     return typeof this.#options.token === "function";
   }
 
-  /** Returns the configured relays in random order, and then the discovered ones. */
+  /** Returns the relays in the order in which a newcomer tries them. */
   listRelays() {
-    return this.#discovery.listRelays();
+    return this.#discovery.listRelays(this.#options.backupRelays ?? []);
   }
 
   /**

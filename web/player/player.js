@@ -65,7 +65,9 @@ export class Player extends EventTarget {
       throw new TypeError("options.relays must list at least one base URL, and options.stream must name a stream");
     }
     this.#video = video;
-    this.#options = { ...options, relays: options.relays.map((relay) => relay.replace(/\/$/, "")) };
+    const trimSlashes = (/** @type {string[]} */ relays) => relays.map((relay) => relay.replace(/\/$/, ""));
+    const backupRelays = trimSlashes(options.backupRelays ?? []);
+    this.#options = { ...options, relays: trimSlashes(options.relays), backupRelays };
     this.#settings = { mode: "smooth", bufferSeconds: options.bufferSeconds };
     this.setMode(options.mode ?? "smooth");
     this.#preferredRendition = options.rendition ?? "";

@@ -155,3 +155,15 @@ func TestViewerStaysIfItKeepsUpOrTheBroadcasterIsLate(t *testing.T) {
 		t.Errorf("the viewer moved at %v", moves)
 	}
 }
+
+func TestBackupIsTriedInTimeAfterThreeSilentEntries(t *testing.T) {
+	const backup = "http://backup"
+	h, isTried := newHarness(t, Config{Entries: listEntries(3), Discovered: func() []string { return []string{backup} }}), false
+	h.onOpen = func(attempt *Connection) { isTried = isTried || attempt.Relay == backup }
+	if h.advanceBy(time.Second); isTried {
+		t.Error("the backup was tried within the first second")
+	}
+	if h.advanceBy(300 * time.Millisecond); !isTried {
+		t.Error("the backup was not tried within 1.3 s")
+	}
+}

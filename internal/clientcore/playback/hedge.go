@@ -9,6 +9,8 @@ const (
 	maxHedgeCount = 4
 	// hedgeInterval is the time in which a viewer earns one more hedged attempt.
 	hedgeInterval = 2 * time.Second
+	// firstHedgeInterval is shorter, so that a newcomer whose three entries are silent tries another region in time.
+	firstHedgeInterval = time.Second
 )
 
 // hedgeBudget is a token bucket for attempts that start while another is unanswered. When every relay is slow
@@ -22,7 +24,7 @@ type hedgeBudget struct {
 // takeToken reports whether a hedged attempt may start at now, and otherwise when.
 func (b *hedgeBudget) takeToken(now time.Duration) (isAllowed bool, allowedAt time.Duration) {
 	if !b.isUsed {
-		b.earnedAt, b.isUsed = now, true
+		b.earnedAt, b.isUsed = now+firstHedgeInterval-hedgeInterval, true
 	}
 	earnedCount := (now - b.earnedAt) / hedgeInterval
 	b.count, b.earnedAt = int(min(time.Duration(b.count)+earnedCount, maxHedgeCount)), b.earnedAt+earnedCount*hedgeInterval

@@ -93,7 +93,7 @@ type Machine struct {
 func NewMachine(config Config, driver Driver, observer Observer) *Machine {
 	machine := &Machine{driver: driver, observer: observer, config: config, hedges: hedgeBudget{count: initialHedgeCount}}
 	machine.random.Seed(config.Seed, 0x9e3779b97f4a7c15)
-	machine.race.ScheduleRound(0, config.Entries)
+	machine.race.ScheduleRound(0, config.Entries, config.Discovered.List())
 	return machine
 }
 

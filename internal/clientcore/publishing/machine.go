@@ -95,7 +95,7 @@ func NewMachine(config Config, driver Driver, observer Observer) *Machine {
 	m := &Machine{driver: driver, observer: observer, config: config, pacing: openPacing, buffer: resendBuffer{capacity: config.ResendBuffer}}
 	m.source.overdueAt = race.Never
 	m.random.Seed(config.Seed, 0x9e3779b97f4a7c15)
-	m.race.ScheduleRound(0, config.Entries)
+	m.race.ScheduleRound(0, config.Entries, config.Discovered.List())
 	return m
 }
 

@@ -64,7 +64,7 @@ func ShuffleRelays(random *rand.PCG, relays []string) []string {
 	return relays
 }
 
-// Discovered returns the entry relays that a client's driver has learned so far. It may be nil.
+// Discovered returns a client's backup entries, and the entry relays that its driver has learned so far. It may be nil.
 type Discovered func() []string
 
 // List returns no relay if d is nil.

@@ -89,16 +89,16 @@ func (sim *simulation) scheduleBroadcast(planned *demand.Broadcaster, start time
 		for index, rendition := range s.Renditions {
 			request.Broadcast.Renditions = append(request.Broadcast.Renditions, segment.Rendition{Name: rendition.Name, Bitrate: uint64(s.GetBitrate(index))})
 		}
-		entries := sim.listEntries(planned.Entries)
+		entries, backupEntries := sim.listEntries(planned.Entries), sim.listBackupEntries(planned.Entries)
 		if encoder == nil {
 			b.process = b.host.Start()
 		} else {
 			b.process = encoder.startPublisher(b)
-			entries, request.Pinned = []string{encoder.relay.description.PublicURL}, true
+			entries, backupEntries, request.Pinned = []string{encoder.relay.description.PublicURL}, nil, true
 		}
 		b.machine = publishing.NewShow(publishing.Config{
 			Entries: entries, Request: request, ResendBuffer: scenario.Seconds(s.Broadcasters.ResendBufferS), Seed: sim.Random.Uint64(),
-			AckTimeout: publishing.DefaultAckTimeout,
+			AckTimeout: publishing.DefaultAckTimeout, Discovered: backupEntries,
 		}, b, b)
 		sim.broadcasters = append(sim.broadcasters, b)
 		b.process.AfterEvent, b.captureTimer = b.finishEvent, b.process.NewTimer(b.captureChunk)

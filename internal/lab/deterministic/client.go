@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/clientcore/race"
 	"github.com/vokalo-live/vokalo/internal/lab/deterministic/model"
 	"github.com/vokalo-live/vokalo/internal/lab/scenario"
 	"github.com/vokalo-live/vokalo/internal/lab/scenario/demand"
@@ -76,6 +77,15 @@ func (sim *simulation) listEntries(entries [demand.EntryCount]int32) []string {
 		urls[index] = sim.edges[edge].description.PublicURL
 	}
 	return urls
+}
+
+// listBackupEntries returns the race.Discovered of a client with entries.
+func (sim *simulation) listBackupEntries(entries [demand.EntryCount]int32) race.Discovered {
+	edge, isFound := demand.SelectBackupEdge(sim.scenario, entries)
+	if !isFound {
+		return nil
+	}
+	return func() []string { return []string{sim.edges[edge].description.PublicURL} }
 }
 
 // requestIngest opens a connection with a broadcaster's request.

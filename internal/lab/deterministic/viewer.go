@@ -104,6 +104,7 @@ func (v *viewer) startSession() {
 		Stream: stream, Rendition: s.Renditions[session.Rendition].Name,
 		AcceptLower: session.AcceptLower, Pinned: s.Viewers.PinToEntry, Parts: session.Player == scenario.PlayerParts,
 	}}
+	config.Discovered = sim.listBackupEntries(session.Entries)
 	if session.IgnoreHint {
 		config.RetryInterval = scenario.Seconds(s.Viewers.IgnoreHint.RetryS)
 	}

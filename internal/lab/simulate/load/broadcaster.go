@@ -119,7 +119,8 @@ func (s *broadcastSession) publish(ctx context.Context) (shouldReopen bool) {
 func (s *broadcastSession) buildOptions() client.PublisherOptions {
 	w := s.worker
 	options := client.PublisherOptions{
-		Entries: w.listEntries(s.planned.Entries), Stream: s.planned.Name, Token: w.config.PublishToken, Format: client.FormatSynthetic,
+		BackupEntries: w.listBackupEntries(s.planned.Entries),
+		Entries:       w.listEntries(s.planned.Entries), Stream: s.planned.Name, Token: w.config.PublishToken, Format: client.FormatSynthetic,
 		// The option's zero would mean the default.
 		ResendBuffer: max(time.Nanosecond, scenario.Seconds(w.scenario.Broadcasters.ResendBufferS)),
 		Dial:         s.uplink.dial, OnEvent: s.recordEvent, AcceptLower: s.planned.AcceptLower,

@@ -167,6 +167,7 @@ func (v *viewer) startSession(now time.Duration) {
 		Stream: stream, Rendition: w.scenario.Renditions[session.Rendition].Name,
 		AcceptLower: session.AcceptLower, Pinned: w.scenario.Viewers.PinToEntry, Parts: session.Player == scenario.PlayerParts,
 	}}
+	config.Discovered = func() []string { return w.listBackupEntries(session.Entries) }
 	if session.IgnoreHint {
 		config.RetryInterval = scenario.Seconds(w.scenario.Viewers.IgnoreHint.RetryS)
 	}

@@ -269,3 +269,11 @@ func (w *worker) listEntries(edges [demand.EntryCount]int32) []string {
 	}
 	return entries
 }
+
+// listBackupEntries returns the URLs that a client with the given entry edges tries when none of those answers.
+func (w *worker) listBackupEntries(edges [demand.EntryCount]int32) []string {
+	if edge, isFound := demand.SelectBackupEdge(w.scenario, edges); isFound {
+		return []string{w.config.EdgeURLs[edge]}
+	}
+	return nil
+}
