@@ -40,7 +40,7 @@ func (s *server) describeSelf() admin.Replica {
 	self := admin.Replica{
 		ID: s.settings.ID, Address: s.settings.Advertise, AdminURL: s.settings.GetAdminURL(), Phase: status.Phase.String(), Term: status.Term,
 		Time: now.UTC(), Faults: append(s.keys.ListFaults(now), s.certificate.ListFaults(now)...),
-		StateVersion: state.LatestVersion, CallerCount: s.callers.countCallers(),
+		StateVersion: state.LatestVersion, CallerCount: s.callers.countCallers(), Hall: s.settings.Directory.Hall,
 	}
 	if s.node.GetStallDuration() > peerTimeout {
 		self.Phase = admin.PhaseStalled
@@ -144,7 +144,7 @@ func (s *server) listReplicas() []admin.Replica {
 			replica = self
 			replica.ClockOffsetSeconds = new(0.0)
 		case elapsed-known.heardAt > peerTimeout:
-			replica = admin.Replica{ID: replica.ID, AdminURL: replica.AdminURL, Phase: admin.PhaseUnreachable}
+			replica = admin.Replica{ID: replica.ID, AdminURL: replica.AdminURL, Hall: replica.Hall, Phase: admin.PhaseUnreachable}
 		default:
 			replica.ClockOffsetSeconds = known.clock.GetOffsetSeconds(now, elapsed)
 		}

@@ -51,6 +51,7 @@ func (t *term) observeHealth(status *admin.Status) health.Cluster {
 	defer t.mutex.Unlock()
 	now := t.getElapsed()
 	cluster := health.Cluster{Status: status, IsNewTerm: now < leader.LeaseDuration, UnheldGroupCount: t.tracker.CountUnheldGroups(t.state, now)}
+	cluster.UnspreadGroupCounts = leader.CountUnspreadGroups(t.state)
 	status.ClusterID = t.state.ClusterID
 	status.Revision, status.ShardCount, status.Ready = t.state.Revision, t.state.ShardCount, true
 	if err := t.tracker.CheckReadiness(t.state, now); err != nil {

@@ -70,6 +70,7 @@ type Replica struct {
 	ID            string           `json:"id"`
 	Address       string           `json:"address"`
 	AdminURL      string           `json:"admin_url,omitempty"`
+	Hall          string           `json:"hall,omitempty"`
 	Phase         string           `json:"phase"`
 	Term          uint64           `json:"term"`
 	LeaderAddress string           `json:"leader_address,omitempty"`

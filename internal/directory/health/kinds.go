@@ -13,27 +13,29 @@ import (
 
 // The values of admin.Problem.Kind, besides those of topology.FaultKind.
 const (
-	KindUnreachable       = "directory_unreachable"
-	KindNoLeader          = "directory_no_leader"
-	KindRestoring         = "directory_restoring"
-	KindReplicaDown       = "replica_down"
-	KindReplicaCatchingUp = "replica_catching_up"
-	KindShardDown         = "shard_down"
-	KindOriginDown        = "origin_down"
-	KindOutOfSync         = "origin_out_of_sync"
-	KindNoHolder          = "no_holder"
-	KindRelayDown         = "relay_down"
-	KindNoRelay           = "no_relay"
-	KindRelayStopped      = "relay_stopped"
-	KindDrainWaiting      = "drain_waiting"
-	KindNodePaused        = "node_paused" // only of incidents: a node reports a pause when it is over
-	KindDeliveryLate      = "delivery_late"
-	KindAcksWaiting       = "acks_waiting"
-	KindClockSkew         = "clock_skew"
-	KindProviderFailing   = "provider_failing"
-	KindQuotaReached      = "quota_reached"
-	KindViewersQueued     = "viewers_queued"
-	KindSellersQueued     = "broadcasters_queued"
+	KindUnreachable        = "directory_unreachable"
+	KindNoLeader           = "directory_no_leader"
+	KindRestoring          = "directory_restoring"
+	KindReplicaDown        = "replica_down"
+	KindReplicaCatchingUp  = "replica_catching_up"
+	KindShardDown          = "shard_down"
+	KindOriginDown         = "origin_down"
+	KindOutOfSync          = "origin_out_of_sync"
+	KindNoHolder           = "no_holder"
+	KindParentsInOneDomain = "parents_in_one_domain"
+	KindQuorumInOneDomain  = "quorum_in_one_domain"
+	KindRelayDown          = "relay_down"
+	KindNoRelay            = "no_relay"
+	KindRelayStopped       = "relay_stopped"
+	KindDrainWaiting       = "drain_waiting"
+	KindNodePaused         = "node_paused" // only of incidents: a node reports a pause when it is over
+	KindDeliveryLate       = "delivery_late"
+	KindAcksWaiting        = "acks_waiting"
+	KindClockSkew          = "clock_skew"
+	KindProviderFailing    = "provider_failing"
+	KindQuotaReached       = "quota_reached"
+	KindViewersQueued      = "viewers_queued"
+	KindSellersQueued      = "broadcasters_queued"
 )
 
 // Kind is what all problems of one kind share.
@@ -94,6 +96,10 @@ var Kinds = []Kind{
 	{string(topology.FaultLadderMissing), warning, 0, "Viewers of these streams cannot start at a lower rendition, so fewer of them fit.", "A stream has no ladder"},
 	{string(topology.FaultStreamContested), warning, 0,
 		"Their viewers see the encoders in turn, with an interruption each time.", "A seller dropped"},
+	{KindParentsInOneDomain, warning, 20 * time.Second,
+		"None yet. Its loss would leave these streams to stand-ins.", "A duty depends on one domain"},
+	{KindQuorumInOneDomain, warning, 20 * time.Second,
+		"None yet. Its loss would stop new broadcasts and scaling.", "A duty depends on one domain"},
 	{KindClockSkew, warning, 0, "Delays are misjudged. Above 60 s, valid tokens are refused or expired ones accepted.", "A clock is wrong"},
 	{string(topology.FaultCertificateExpiring), warning, 0, "None yet. After that time, new TLS connections to the node fail.", "A certificate expires"},
 }

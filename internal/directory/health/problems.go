@@ -33,6 +33,8 @@ type Cluster struct {
 	StaleNodeIDs []string
 	// UnheldGroupCount is the number of groups without a live holder.
 	UnheldGroupCount int
+	// UnspreadGroupCounts has, by failure domain, the number of groups with both holders in it.
+	UnspreadGroupCounts map[string]int
 	// These name the stage of a restore. Without authority the leader refuses the nodes, and so does not know their health.
 	AuthorityError, AdoptionError error
 }
@@ -76,6 +78,7 @@ func ListProblems(cluster Cluster) []admin.Problem {
 	list.checkRelays(cluster, list.hasOriginProblem())
 	list.checkDrains(cluster)
 	list.checkCapacity(cluster.Status)
+	list.checkDomains(cluster)
 	list.checkClocks(cluster)
 	return list.sort()
 }
