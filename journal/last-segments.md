@@ -14,7 +14,7 @@ That was too rare to find the causes, so a copy had twelve cuts, 400 viewers, an
 | A request for a listed segment waited 3 s at a relay that had handed its session off | A late segment | Losing the upstream retries the waiting requests |
 | A first playlist took the pause of a takeover for a hole | Gaps | It reaches across the start of an epoch |
 
-With the first fix alone, two runs of the copy had 153 and 91 violations. With the first four they had 3 and 0.
+With the first fix alone, two runs of the copy had 153 and over 90 violations. With the first four they had 3 and 0.
 
 ## Rejected
 
