@@ -4,6 +4,7 @@ package video
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -47,12 +48,16 @@ func publishWithLowOverride(t *testing.T, c *testCluster, stream string, paths .
 	runFFmpeg(t, newFFmpeg(formatCopy(paths[0])+"-f flv", c.formatRTMPURL(t, stream)+"&bitrate=220k"))
 }
 
-func publishMultitrack(t *testing.T, c *testCluster, stream string, paths ...string) {
-	command := newFFmpeg(formatCopy(paths[0])+"-f flv", c.formatRTMPURL(t, stream))
+func newMultitrackFFmpeg(t *testing.T, arguments, output string) *exec.Cmd {
+	command := newFFmpeg(arguments, output)
 	var err error
 	command.Path, err = findMultitrackFFmpeg()
 	requireNoError(t, err)
-	runFFmpeg(t, command)
+	return command
+}
+
+func publishMultitrack(t *testing.T, c *testCluster, stream string, paths ...string) {
+	runFFmpeg(t, newMultitrackFFmpeg(t, formatCopy(paths[0])+"-f flv", c.formatRTMPURL(t, stream)))
 }
 
 func publishPost(output string) publishFunc {
