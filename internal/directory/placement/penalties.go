@@ -9,14 +9,16 @@ import (
 // isEvicted reports whether holder must give up a slot of a group that a hot stream uses, or of another group.
 func (p *planner) isEvicted(holder string, isHot bool) bool {
 	relay := p.relays[holder]
-	return p.MayEvict && relay.IsPenalized && (isHot || relay.FaultLevel >= healthscore.RelapseLevel)
+	return relay.IsPenalized && (isHot || p.MayEvict && relay.FaultLevel >= healthscore.RelapseLevel)
 }
 
 // evictHolder moves a slot from a penalized relay to one of the same tier that is not.
 func (p *planner) evictHolder(group, index int) {
 	holder := p.Groups[group][index]
 	isHot := slices.ContainsFunc(p.HotStreams, func(stream HotStream) bool { return stream.Group == group })
-	if p.ExpiryLimit <= 0 || !p.isEvicted(holder, isHot) || p.hasMoved(group) {
+	// However full the others are, each group keeps one holder that is likely to run.
+	areBothPenalized := p.relays[holder].IsPenalized && p.relays[p.Groups[group][1-index]].IsPenalized
+	if p.ExpiryLimit <= 0 || !p.isEvicted(holder, isHot) && !areBothPenalized || p.hasMoved(group) {
 		return
 	}
 	successor := p.relays[p.findSuccessor(group, index)]

@@ -10,7 +10,7 @@ func TestPenalizedHolderLosesSlotsByItsLevel(t *testing.T) {
 		level         float64
 		mayEvict      bool
 		expectedCount int
-	}{{1, true, 127}, {2, true, 0}, {2, false, 128}} {
+	}{{1, true, 127}, {2, true, 0}, {2, false, 127}} {
 		input := makeInput(Central, 100, 100, 100, 100)
 		planUntilStable(t, input)
 		group := slices.IndexFunc(input.Groups, func(holders [2]string) bool { return holders[0] == "r0" })
@@ -36,5 +36,17 @@ func TestPenalizedRelayIsTheLastSuccessor(t *testing.T) {
 	input.Relays[1].IsPenalized, input.Relays[1].FaultLevel, input.MayEvict = true, 3, true
 	if counts := planUntilStable(t, input); counts["r1"] != 256 || counts["r2"] != 256 {
 		t.Errorf("slot counts %v, expected two holders for every group", counts)
+	}
+}
+
+func TestEveryGroupKeepsAHolderWithoutAPenalty(t *testing.T) {
+	input := makeInput(Central, 1, 1, 1, 1)
+	planUntilStable(t, input)
+	input.Relays[0].IsPenalized, input.Relays[1].IsPenalized = true, true
+	planUntilStable(t, input)
+	for group, holders := range input.Groups {
+		if max(holders[0], holders[1]) < "r2" {
+			t.Fatalf("group %d has the holders %q, which both have a penalty", group, holders)
+		}
 	}
 }

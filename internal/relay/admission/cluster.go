@@ -164,7 +164,7 @@ func (c *Controller) SetLoads(loads *topology.Loads) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.setLoads(loads)
-	c.applyHealthHint(&loads.Health)
+	c.applyHealthHint(loads)
 	c.updateGatherWeights(loads)
 }
 

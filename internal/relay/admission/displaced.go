@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/relay/ledger"
@@ -93,11 +94,10 @@ func (c *Controller) IsLargeLoss(now time.Time) bool {
 func (c *Controller) screenInLargeLoss(
 	now time.Time, request *ViewerRequest, cost ledger.Cost,
 ) (refusal Decision, isRefused bool) {
-	survivor := c.cluster.resume.drawMatching(c.random, func(p *peer) bool {
-		return p.reserveFree >= cost.Rate && computeTag(p.hash) != request.Previous
-	})
-	if survivor == nil {
-		survivor = c.drawWithheldTarget(&request.Client, cost.Rate)
+	hasCapacity := func(p *peer) bool { return p.reserveFree >= cost.Rate && computeTag(p.hash) != request.Previous }
+	survivor := c.cluster.resume.drawMatching(c.random, hasCapacity)
+	if survivor == nil || isCentral(survivor.Node) {
+		survivor = cmp.Or(c.drawWithheldTarget(&request.Client, cost.Rate), survivor)
 	}
 	margin := c.ledger.GetFree(ledger.PriorityLastResort)
 	hasSpareMargin := c.self.Tier != topology.TierCentral && margin > lastHopShare*c.ledger.GetLinkRate()

@@ -11,7 +11,9 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/healthscore"
 	"github.com/vokalo-live/vokalo/internal/relay/ledger"
+	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/topology"
+	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
 const (
@@ -34,7 +36,9 @@ type health struct {
 	failovers [2]map[Tag]int
 	rotatedAt time.Time
 
-	avoidedIDs atomic.Pointer[IDSet] // see GetAvoidedIDs
+	silentParentAt time.Time             // see observeSilentParents
+	outsideReserve float64               // see sumOutsideReserve; it is current only while there are penalties
+	avoidedIDs     atomic.Pointer[IDSet] // see GetAvoidedIDs
 }
 
 // observeHealth follows the ledger's Observe.
@@ -78,6 +82,22 @@ func (c *Controller) applyHealthFactor() {
 	}
 }
 
+// observeSilentParents notes when a central relay was last among the silentIDs.
+func (c *Controller) observeSilentParents(silentIDs []string) {
+	for _, id := range silentIDs {
+		if p := c.cluster.peersByID[id]; p != nil && isCentral(p.Node) {
+			c.health.silentParentAt = c.tickedAt
+		}
+	}
+}
+
+// isExplainedByParents reports whether client has left a relay that may only have waited for a parent that this relay
+// misses too. That is no failure of the client's relay.
+func (c *Controller) isExplainedByParents(client *Client) bool {
+	silentAt := c.health.silentParentAt
+	return client.Handoff == wire.HandoffUpstreamLost && !silentAt.IsZero() && c.tickedAt.Sub(silentAt) < timing.SteadyTime
+}
+
 // recordFailover counts an admitted client against the relay that it has left, unless that relay still served it.
 func (c *Controller) recordFailover(client *Client) {
 	if client.Resume && c.hasLostRelay(client) && c.health.failovers[0] != nil {
@@ -116,16 +136,17 @@ func (c *Controller) isHealthyEnough(now time.Time, client *Client) bool {
 	isWithinFactor := monitor.GetFactor() == 1 || c.ledger.ScaleFree(c.getFree(ledger.PriorityDrain)) > 0
 	switch {
 	case !client.isUnserved():
-		return isWithinFactor && monitor.IsSteady(now)
+		isLate := client.Handoff == wire.HandoffOverload
+		return (isWithinFactor || isLate && monitor.MayExceedFactor()) && monitor.IsSteady(now)
 	case isWithinFactor, monitor.MayExceedFactor(), c.isLastHop(*client), client.Previous == c.GetTag():
 		return true
 	}
 	return client.Hops >= maxOutsideHops || c.cluster.resume.getTotal()+c.cluster.withheld.getTotal() == 0
 }
 
-// applyHealthHint passes hint to the relay's own score, and ranks the peers by theirs.
-func (c *Controller) applyHealthHint(hint *topology.HealthHint) {
-	k, isListed := &c.cluster, false
+// applyHealthHint passes loads.Health to the relay's own score, and ranks the peers by theirs.
+func (c *Controller) applyHealthHint(loads *topology.Loads) {
+	k, hint, isListed := &c.cluster, &loads.Health, false
 	hadPenalties := len(k.penalized) > 0
 	for _, p := range k.penalized {
 		p.penaltyShare = 0
@@ -150,6 +171,7 @@ func (c *Controller) applyHealthHint(hint *topology.HealthHint) {
 	c.applyHealthFactor()
 	if hadPenalties || len(k.penalized) > 0 {
 		k.indexFallbacks()
+		k.withheld.budget, c.health.outsideReserve = k.withheld.getTotal(), c.sumOutsideReserve(loads)
 	}
 	if !maps.Equal(avoidedIDs, *c.GetAvoidedIDs()) {
 		c.health.avoidedIDs.Store(&avoidedIDs)
@@ -167,9 +189,16 @@ func (c *Controller) GetAvoidedIDs() *IDSet { return c.health.avoidedIDs.Load() 
 // ones, or nil. It precedes the central tier, whose free capacity the parents need when one of them stalls.
 func (c *Controller) drawWithheldTarget(client *Client, rate float64) *peer {
 	k := &c.cluster
-	hasHealthyChance := client.Hops == 0 && k.outsideSite.getTotal() > rate
-	if hasHealthyChance || c.isLastHop(*client) || k.withheld.getTotal() < rate {
+	if c.isLastHop(*client) || k.withheld.getTotal() < rate {
 		return nil
 	}
 	return k.withheld.drawOther(c.random, client.Previous)
+}
+
+// prefersWithheld reports whether a central relay passes a redirected viewer on to drawWithheldTarget. Its hints are
+// newer than those of the edge that has sent the viewer.
+func (c *Controller) prefersWithheld(request *ViewerRequest, rate float64) bool {
+	isEarlyHop := request.Hops > 0 && request.Hops <= maxOutsideHops+1 && !request.IsRepeated
+	isDisplaced := request.isUnserved() && !request.ReplacesSession && request.Entry == nil
+	return isCentral(&c.self) && isEarlyHop && isDisplaced && c.drawWithheldTarget(&request.Client, rate) != nil
 }

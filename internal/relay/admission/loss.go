@@ -184,7 +184,8 @@ func (c *Controller) RecordFailover(now time.Time, previous Tag) (isDisplaced bo
 
 // hasLostRelay reports whether an admitted client's own relay has stopped serving it.
 func (c *Controller) hasLostRelay(client *Client) bool {
-	return client.isUnserved() && !client.Displaced && client.Previous != 0 && client.Previous != c.GetTag()
+	isFromPeer := client.Previous != 0 && client.Previous != c.GetTag()
+	return client.isUnserved() && !client.Displaced && isFromPeer && !c.isExplainedByParents(client)
 }
 
 // observeFailover begins a large loss if event completes the evidence for one.

@@ -93,6 +93,9 @@ func (c *Controller) PlanMoves(now time.Time, isDraining bool) (moves []Move) {
 	c.subtractLeaving(&overload, func(*ledger.Entry) bool { return true })
 	plan(c.ledger.ListViewers(), &overload)
 	plan(c.ledger.ListSellers(), &overload)
+	parentExcess := demand{reason: wire.HandoffOverload, rate: c.getParentExcess()}
+	c.subtractLeaving(&parentExcess, func(entry *ledger.Entry) bool { return entry.Kind != ledger.KindSeller })
+	plan(c.ledger.ListViewers(), &parentExcess)
 
 	var viewers, sellers demand
 	switch {

@@ -17,7 +17,7 @@ func (c *Controller) admitResumingViewer(now time.Time, request *ViewerRequest) 
 	}
 	size, priority := queueSize{rate: cost.Rate, viewerCount: 1}, c.getResumePriority(request.Client, ledger.KindViewer)
 	switch {
-	case !c.acceptsResume(now, request.Client):
+	case !c.acceptsResume(now, request.Client), c.prefersWithheld(request, cost.Rate):
 		return c.refuseResume(now, request.Client, size)
 	case c.fitsResume(request, priority, cost):
 	case priority == ledger.PriorityResume && request.isUnserved() && c.loss.isLargeLoss(now):
@@ -69,6 +69,11 @@ func (c *Controller) selectResumeRendition(now time.Time, request *ViewerRequest
 			c.observeFailover(failover{at: now, previous: request.Previous, hops: request.Hops, isCertain: isCertain})
 		}
 		isDisplaced = c.isDisplaced(now, request.Previous)
+	}
+	if request.Cost.Kind == ledger.KindViewer && !isDisplaced {
+		if isDisplaced = c.isDisplacedByAttrition(&request.Client); isDisplaced && !c.loss.isLargeLoss(now) {
+			c.beginLargeLoss(now)
+		}
 	}
 	switch {
 	case request.AcceptLower && isDisplaced && current > 0 && !request.ReplacesSession:
@@ -122,7 +127,8 @@ func (c *Controller) refuseResume(now time.Time, client Client, size queueSize) 
 		}
 		return c.enqueue(now, size, Client{})
 	}
-	if size.viewerCount > 0 && client.Handoff != wire.HandoffOverload {
+	hasHealthyChance := client.Hops == 0 && c.cluster.outsideSite.getTotal() > size.rate
+	if size.viewerCount > 0 && client.Handoff != wire.HandoffOverload && !hasHealthyChance {
 		if target := c.drawWithheldTarget(&client, size.rate); target != nil {
 			return Decision{Action: Redirect, URL: target.GetResumeURL()}
 		}

@@ -56,7 +56,7 @@ func (c *Controller) drawViewerTarget(reason wire.HandoffReason, rate float64) (
 	switch reason {
 	case wire.HandoffOverload:
 		// A viewer that lands in a reserve must move again, so free capacity comes first.
-		for _, candidates := range [...]*pool{&k.unreserved, &k.outsideSite, &k.centralDrain} {
+		for _, candidates := range [...]*pool{&k.unreserved, &k.outsideSite, &k.withheld, &k.centralDrain} {
 			if target = candidates.drawWithinBudget(c.random, rate); target != nil {
 				break
 			}
@@ -98,6 +98,7 @@ func (c *Controller) SetSilentPeers(ids []string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.cluster.silentIDs = ids
+	c.observeSilentParents(ids)
 }
 
 // PickLateViewerTarget is PickViewerTarget for a viewer that is late while this relay is not overloaded. Many late

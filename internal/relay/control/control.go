@@ -84,6 +84,7 @@ type Core struct {
 
 	tickCount     int
 	overloadedAt  time.Time
+	faultAt       time.Time
 	worstDelay    time.Duration
 	deliveryDelay atomic.Int64 // worstDelay of the last complete period
 	isOverloaded  bool

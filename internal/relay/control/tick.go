@@ -18,6 +18,9 @@ const (
 // overloadHoldTime spaces the log records and early reports of a relay that is at the limit.
 const overloadHoldTime = 2 * time.Second
 
+// A relay reports at every tick for faultReportTime after a fault. By then it has seen how many clients have left.
+const faultReportTime = 500 * time.Millisecond
+
 // Observations are the measurements of one tick.
 type Observations struct {
 	Delivery    ledger.Delivery // of native and HLS viewers
@@ -41,7 +44,7 @@ func (c *Core) Tick(now time.Time, observed *Observations) ledger.Estimates {
 	estimates := c.updateEstimates(now, observed)
 	c.observeUpstream(now)
 	// The other relays are told at once to stop, or start, sending clients here.
-	if hasNewFault := c.logNewFault(); c.updateOverload(now, &estimates, observed) || hasNewFault {
+	if isFaultRecent := c.updateFault(now); c.updateOverload(now, &estimates, observed) || isFaultRecent {
 		c.ReportNow()
 	}
 
@@ -97,12 +100,13 @@ func (c *Core) updateOverload(now time.Time, estimates *ledger.Estimates, observ
 	return isChanged
 }
 
-func (c *Core) logNewFault() (hasNewFault bool) {
-	score := c.Admission.TakeNewFault()
-	if score != nil {
+// updateFault logs a new fault of this relay, and reports whether the latest is within faultReportTime.
+func (c *Core) updateFault(now time.Time) (isRecent bool) {
+	if score := c.Admission.TakeNewFault(); score != nil {
 		c.Logger.Warn("relay penalized", "fault_level", score.Level, "evidence", score.Evidence)
+		c.faultAt = now
 	}
-	return score != nil
+	return now.Sub(c.faultAt) <= faultReportTime
 }
 
 // sealIfEmpty ends a drain. The directory moves the leases, which takes the subscribers away.

@@ -33,3 +33,19 @@ func deferPenalizedCandidates(current *route, candidates []target, now time.Time
 	}
 	slices.SortStableFunc(candidates, func(a, b target) int { return getRank(a) - getRank(b) })
 }
+
+// hasOnlyStalledPaths reports whether r has no path, other than at parents that have fallen silent again during their
+// penalty. No congestion explains that, so the route may leave them whatever the budget for recovery has left.
+func (r *route) hasOnlyStalledPaths(now time.Time) bool {
+	return !slices.ContainsFunc(r.paths, func(p *path) bool { return p.source.isHeard() || !p.source.isPenalized(now) })
+}
+
+// isSecondFeedDispensable reports whether both feeds are at healthy parents, while more of the others have a penalty than
+// the one for which a reserve is kept. The subscribers of those need the capacity.
+func (r *Router) isSecondFeedDispensable(first, second *Source, now time.Time) bool {
+	penalizedCount := 0
+	for _, source := range r.sources {
+		penalizedCount += countIf(source.isPenalized(now) && source.isHeard())
+	}
+	return penalizedCount > 1 && !first.isPenalized(now) && !second.isPenalized(now)
+}

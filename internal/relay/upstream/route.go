@@ -274,6 +274,7 @@ func (r *Router) handleRejection(p *path, message wire.Rejection, now time.Time)
 	p.forget()
 	if message.Token <= p.token {
 		p.route.avoidSource(p.source, now)
+		p.source.refusedAt = now // a second feed there yields
 		return
 	}
 	successor := topology.Slot{ID: p.slot, Holder: message.Holder, Token: message.Token}

@@ -43,7 +43,8 @@ func (r *Router) addSecondFeed(
 		second, isFound = findLateFeed(current, first, slots)
 	}
 	isOpen := isFound && current.findPath(second) != nil
-	isShort := isFound && (r.recovery.isLinkFull(now) || second.source.isFull(now))
+	isShort := isFound && (r.recovery.isLinkFull(now) || second.source.isFull(now) ||
+		r.isSecondFeedDispensable(first.source, second.source, now))
 	switch {
 	case isOpen && isShort:
 		jitter := topology.MixHash(r.selfHash^current.hash) % uint64(secondFeedBackoff)

@@ -39,8 +39,8 @@ func (s *standIns) listForSlot(view *topology.View, slotID string) []*topology.N
 	return nodes
 }
 
-// listStandInCandidates returns the stand-ins that current may use. It moves to one only while all of the stream's
-// holders are silent, and stays there until a holder has proved itself.
+// listStandInCandidates returns the stand-ins that current may use. It moves to one only while haveHoldersFailed
+// holds, and stays there until a holder has proved itself.
 func (r *Router) listStandInCandidates(current *route, location *streamLocation, now time.Time) (candidates []target) {
 	isHolder := func(id string) bool {
 		return slices.ContainsFunc(location.slots, func(slot topology.Slot) bool { return slot.Holder == id })
@@ -57,7 +57,7 @@ func (r *Router) listStandInCandidates(current *route, location *streamLocation,
 			candidates = append(candidates, p.target)
 		}
 	}
-	if len(candidates) > 0 || len(location.slots) == 0 || !r.areHoldersSilent(location.slots, now) {
+	if len(candidates) > 0 || len(location.slots) == 0 || !r.haveHoldersFailed(current, location, now) {
 		return candidates
 	}
 	slot, consideredCount := location.slots[0], 0
@@ -77,11 +77,23 @@ func (r *Router) listStandInCandidates(current *route, location *streamLocation,
 	return candidates
 }
 
-func (r *Router) areHoldersSilent(slots []topology.Slot, now time.Time) bool {
-	return !slices.ContainsFunc(slots, func(slot topology.Slot) bool {
+// haveHoldersFailed reports whether no holder serves current, and some holder is at fault. Holders that are all merely
+// late or full share a cause, which a further copy from the halls would not remove.
+func (r *Router) haveHoldersFailed(current *route, location *streamLocation, now time.Time) (hasFault bool) {
+	for _, slot := range location.slots {
 		holder := r.acquireSource(r.view.Nodes[slot.Holder], now)
-		return holder != nil && !holder.isSilent()
-	})
+		switch {
+		case holder == nil, holder.isSilent():
+			hasFault = true
+		case holder.connection == nil: // the link is opening
+			return false
+		case holder.isHealthy && location.neededShards&^holder.unreachableShards == 0:
+			hasFault = hasFault || !holder.isSteady(now) // after a pause it must first hear the halls again
+		case holder.isHealthy && !current.isAvoided(holder, now):
+			return false
+		}
+	}
+	return hasFault
 }
 
 // isSilent is the negation of isHeard, except for a new link that is not overdue yet.

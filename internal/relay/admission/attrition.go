@@ -1,0 +1,60 @@
+package admission
+
+import (
+	"slices"
+
+	"github.com/vokalo-live/vokalo/internal/relay/ledger"
+	"github.com/vokalo-live/vokalo/internal/topology"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+// Slow machines fail one after another, faster than the reserve is refilled. No burst of resumes shows that as a large
+// loss, but the penalties do.
+
+// sumOutsideReserve returns the rate of the resumes that the healthy edges and cloud relays can still take.
+func (c *Controller) sumOutsideReserve(loads *topology.Loads) float64 {
+	rate := loads.Refill - loads.ReserveUsed
+	for _, p := range c.cluster.peers {
+		if !isCentral(p.Node) && !p.isAvoided() {
+			rate += p.getReserve()
+		}
+	}
+	for _, load := range loads.Relays {
+		if p := c.cluster.peersByID[load.NodeID]; p != nil && isCentral(p.Node) {
+			rate -= load.Refill
+		}
+	}
+	return rate
+}
+
+// isDisplacedByAttrition reports whether client leaves a relay that has failed it, while another has a penalty and the
+// reserve that is left would not hold the viewers of both. The central tier does not count: its parents need that
+// capacity when one of them stalls.
+func (c *Controller) isDisplacedByAttrition(client *Client) bool {
+	isLeft := func(p *peer) bool { return computeTag(p.hash) == client.Previous }
+	isOtherFailure := func(p *peer) bool { return p.isAvoided() && !isCentral(p.Node) && !isLeft(p) }
+	hasFailed := c.hasLostRelay(client) || client.Handoff == wire.HandoffOverload
+	if !hasFailed || !slices.ContainsFunc(c.cluster.penalized, isOtherFailure) {
+		return false
+	}
+	index := slices.IndexFunc(c.cluster.peers, isLeft)
+	if index < 0 || isCentral(c.cluster.peers[index].Node) {
+		return false
+	}
+	left := c.cluster.peers[index]
+	// One viewer alone may have a path that fails.
+	isCorroborated := left.isAvoided() || c.hasLostRelay(client) && c.loss.tallyFailovers().countsByTag[client.Previous] > 1
+	lostRate := left.shares[ledger.PriorityCrowd] * left.EgressRate
+	return isCorroborated && lostRate > usableCapacityShare*c.health.outsideReserve
+}
+
+// getParentExcess returns the rate of the viewers that must leave a central relay while another has a penalty. At that
+// one's next stall its subscribers come here, and each serves many viewers.
+func (c *Controller) getParentExcess() float64 {
+	isSlowParent := func(p *peer) bool { return isCentral(p.Node) && p.isAvoided() }
+	if !isCentral(&c.self) || !slices.ContainsFunc(c.cluster.penalized, isSlowParent) {
+		return 0
+	}
+	viewerRate := c.ledger.GetTotal(ledger.KindViewer, ledger.KindHLS).Rate
+	return min(max(-c.ledger.GetFree(ledger.PriorityKeep), 0), viewerRate)
+}
