@@ -26,7 +26,8 @@ func newPolicySetCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.String("playback", "", "who may watch live streams: public, or token for viewers with a play token")
 	flags.String("cdn-url", "", "base `URL` of a CDN for HLS viewers who would be queued; empty for none")
-	names := []string{"playback", "cdn-url"}
+	flags.String("reserve", "", "the failure for which capacity stays free: relay, or domain for the largest region")
+	names := []string{"playback", "cdn-url", "reserve"}
 	command.MarkFlagsOneRequired(names...)
 	return newAdminCommand(command, func(ctx context.Context, client *admin.Client, _ []string) (topology.Policy, error) {
 		fields := map[string]string{}
@@ -41,4 +42,5 @@ func newPolicySetCommand() *cobra.Command {
 
 func printPolicy(output io.Writer, policy topology.Policy) {
 	fmt.Fprintf(output, "Playback  %s\nCDN       %s\n", policy.Playback, cmp.Or(policy.CDNURL, "none"))
+	fmt.Fprintf(output, "Reserve   %s\n", cmp.Or(policy.Reserve, topology.ReserveRelay))
 }

@@ -67,6 +67,7 @@ func newPlanCommand() *cobra.Command {
 	flags.BoolVar(&options.DisableCalendar, "no-calendar", false, "scale without the sale calendar")
 	flags.BoolVar(&options.AdmitAsRequested, "admit-as-requested", false, "never admit a viewer below the requested rendition")
 	flags.Float64Var(&options.ReserveFactor, "reserve", ledger.DefaultReserveFactor, "failover reserve as a multiple of the largest relay's load")
+	flags.BoolVar(&options.ReservesDomain, "reserve-domain", false, "keep capacity for the largest region's viewers")
 	flags.BoolVar(&options.Exact, "exact", false, "simulate every client instead of scaling a large scenario down")
 	return command
 }

@@ -25,6 +25,8 @@ type Report struct {
 	Deficit     float64 `json:"deficit,omitempty"`      // needed to raise every viewer to its requested rendition
 	// DisplacedRate is what viewers that have lost their relay still need at other relays, to resume or to be restored.
 	DisplacedRate float64 `json:"displaced_rate,omitempty"`
+	// DomainReserve is the part of Limit that upgrades leave free under ReserveDomain.
+	DomainReserve float64 `json:"domain_reserve,omitempty"`
 	// LoweredViewers run below their rendition because of a loss of relays.
 	LoweredViewers int `json:"lowered_viewers,omitempty"`
 

@@ -231,7 +231,7 @@ func replaceNonFiniteRates(report topology.Report) topology.Report {
 		}
 	}
 	replace(&report.Limit, &report.ViewerRate, &report.GatewayRate, &report.ParentRate, &report.Free, &report.ReserveFree, &report.Spare, &report.Refill, &report.ReserveUsed, &report.Deficit, &report.QueuedRate, &report.UnansweredRate)
-	replace(&report.DisplacedRate)
+	replace(&report.DisplacedRate, &report.DomainReserve)
 	replace(&report.UpgradeFree)
 	report.Streams = slices.Clone(report.Streams)
 	for index := range report.Streams {

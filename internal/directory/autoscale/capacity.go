@@ -113,6 +113,7 @@ func (m *capacityModel) estimateCapacity(instanceCount int) float64 {
 // it adds capacity for the viewers of the largest relay: the failover reserve
 // absorbs a failure or a drain, but newcomers wait until it is free again.
 func (m *capacityModel) countInstances(demand float64) int {
+	demand += m.domainReserve
 	if !(demand > m.estimateFixedCapacity(0) && m.instanceRate > 0) {
 		return 0
 	}

@@ -205,3 +205,17 @@ func TestInstanceWithoutRecordDoesNotDelayItsReplacement(t *testing.T) {
 		}
 	}
 }
+
+func TestDomainReserveIsRentedBesideDemandAndReturned(t *testing.T) {
+	c := newCluster(t, autoscale.Settings{}, makeBehavior(20, 10))
+	ownedCapacity := float64(c.countRelays(autoscale.Active)) * relayLimit
+	reserve := 3.0 * relayLimit
+	c.afterReports = func() {
+		c.state.UpdateRelay(c.state.Observe().Relays[0].ID, func(relay *autoscale.Relay) { relay.DomainReserve = reserve })
+	}
+	c.runFor(120, 0.9*ownedCapacity)
+	c.requireCapacity(0.9*ownedCapacity + reserve)
+	reserve = 0
+	c.runFor(120, 0.9*ownedCapacity)
+	c.requireInstanceCount(0, 0)
+}

@@ -15,6 +15,8 @@ const (
 type totals struct {
 	// demand is reserved + deficit + queued, over relays with fresh reports.
 	demand, queued float64
+	// domainReserve is the capacity that is needed beyond demand. It hardly depends on the number of relays.
+	domainReserve float64
 	// silentLoad is the last load of relays that recently stopped reporting.
 	silentLoad float64
 	// fixedCapacity is the limit of fixedRelays, the active relays that the planner does not manage.
@@ -60,6 +62,7 @@ func sumReports(relays []Relay, isManaged func(id string) bool) totals {
 		t.hasLinkRates = t.hasLinkRates || relay.LinkRate > 0
 		t.demand += relay.getDemand()
 		t.queued += relay.Queued
+		t.domainReserve += relay.DomainReserve
 		t.viewerDemand += relay.ViewerReserved + relay.Deficit
 		t.viewerCount += relay.ViewerCount
 		t.largestLoad = max(t.largestLoad, relay.Reserved)

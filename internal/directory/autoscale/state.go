@@ -47,6 +47,8 @@ const (
 type Load struct {
 	// Limit is what admission may fill: the link's share less the failover reserve.
 	Limit float64
+	// DomainReserve is the part of Limit that should stay free for the loss of a failure domain.
+	DomainReserve float64
 	// Reserved is the total of all duties; ViewerReserved is the viewers' part of it.
 	Reserved, ViewerReserved float64
 	// Deficit is the extra rate that viewers running below their requested rendition need.

@@ -31,6 +31,7 @@ type loadIndex struct {
 	queuedRate, reserveUsed, refill float64
 	upgradedBefore                  int64         // see protocol.Loads
 	clockOffset                     time.Duration // from the term's time to the Unix time of the relays' ticket clocks; 0 if unknown
+	domainReserve                   float64
 	upgradeFree                     float64
 	free, reserve                   float64 // summed over all; reserve excludes free
 }
@@ -62,6 +63,7 @@ func (t *Tracker) indexLoads(nodes []*state.Node, now time.Duration) {
 		index.all = append(index.all, session)
 		index.reserveUsed += session.Report.ReserveUsed + session.Report.DisplacedRate
 		index.refill += session.Report.Refill
+		index.domainReserve += session.Report.DomainReserve
 		index.upgradeFree += session.Report.UpgradeFree
 		index.free += session.Report.Free
 		index.reserve += max(session.Report.ReserveFree-session.Report.Free, 0)
@@ -89,7 +91,7 @@ func (t *Tracker) indexLoads(nodes []*state.Node, now time.Duration) {
 	latest, committed := t.GetClusterTime(now)-minUpgradeAge.Milliseconds(), index.queuedRate+index.reserveUsed
 	switch {
 	case deficit == 0:
-	case index.refill >= deficit+committed:
+	case index.refill >= deficit+committed+index.domainReserve:
 		t.loads.upgradedBefore = max(index.upgradedBefore, latest)
 	case len(upgradeSteps) > 0 && index.upgradeFree >= deficit/topology.UpgradeStepCount+committed:
 		// A relay counts a session in its step until it is upgraded, so no capacity is granted twice. The median

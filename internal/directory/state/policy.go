@@ -11,6 +11,7 @@ import (
 type PolicyChange struct {
 	Playback *topology.Playback `json:"playback,omitempty"`
 	CDNURL   *string            `json:"cdn_url,omitempty"`
+	Reserve  *topology.Reserve  `json:"reserve,omitempty"` // needs Version4
 }
 
 func (s *State) changePolicy(change PolicyChange) error {
@@ -20,6 +21,9 @@ func (s *State) changePolicy(change PolicyChange) error {
 	}
 	if change.CDNURL != nil {
 		policy.CDNURL = *change.CDNURL
+	}
+	if change.Reserve != nil {
+		policy.Reserve = *change.Reserve
 	}
 	if err := policy.Validate(); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/lab/scenario"
+	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 // lossFormat takes the edges per region, the number of cloud relays, the viewers and a fault. The 16 relays are full,
@@ -36,12 +37,20 @@ const (
 )
 
 func runLoss(t *testing.T, regions string, cloudCount int, viewers, fault string) *Result {
+	return runLossWithReserve(t, topology.ReserveRelay, regions, cloudCount, viewers, fault)
+}
+
+func runLossWithReserve(
+	t *testing.T, reserve topology.Reserve, regions string, cloudCount int, viewers, fault string,
+) *Result {
 	t.Parallel()
 	s, err := scenario.Parse("loss.yaml", fmt.Appendf(nil, lossFormat, regions, cloudCount, viewers, fault))
 	if err != nil {
 		t.Fatal(err)
 	}
-	result, err := Run(t.Context(), s, Options{Conditions: Conditions{ExtraQueueTime: 50 * time.Millisecond}})
+	result, err := Run(t.Context(), s, Options{
+		Conditions: Conditions{ExtraQueueTime: 50 * time.Millisecond}, Operations: Operations{Reserve: reserve},
+	})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -91,4 +100,10 @@ func TestViewersThatFitNowhereDisturbNobodyAndPrecedeNewcomers(t *testing.T) {
 		t.Errorf("violations = %v with %d queued viewers, expected none with 50 or more",
 			report.Violations, report.Details.AllowedSheds)
 	}
+}
+
+func TestDomainReserveHoldsARegionAtItsRenditions(t *testing.T) {
+	const fault = "action: kill, target: {tier: edge, region: r03}, restart_after_s: 6, max_missed_hls: 3"
+	result := runLossWithReserve(t, topology.ReserveDomain, fourRegions, 1, everyPlayer, fault)
+	requireLowering(t, result, 0)
 }

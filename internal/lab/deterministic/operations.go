@@ -19,18 +19,35 @@ type Operations struct {
 	AddShardAt time.Duration
 	// DeleteAt are the times at which they delete a random seller's recordings.
 	DeleteAt []time.Duration
+	// Reserve, unless empty, is set as the policy before the first client.
+	Reserve topology.Reserve
 	// Restores must not overlap.
 	Restores []Restore
 }
 
 func (sim *simulation) scheduleOperations() {
 	sim.scheduleGrowth()
+	sim.scheduleReserve()
 	for _, at := range sim.options.Operations.DeleteAt {
 		sim.scheduleDeletion(at)
 	}
 	for _, restore := range sim.options.Operations.Restores {
 		sim.scheduleRestore(restore)
 	}
+}
+
+func (sim *simulation) scheduleReserve() {
+	reserve := sim.options.Operations.Reserve
+	if reserve == "" {
+		return
+	}
+	sim.Schedule(-startupTime/2, func() {
+		sim.commitAsOperator(state.Command{ChangePolicy: &state.PolicyChange{Reserve: &reserve}}, func(err error) {
+			if err != nil {
+				sim.addError("operator", err)
+			}
+		})
+	})
 }
 
 func (sim *simulation) getInitialShardCount() int {

@@ -9,6 +9,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/lab/deterministic"
 	"github.com/vokalo-live/vokalo/internal/lab/scenario"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
+	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 // Options select what-if variants. The zero value is the system's defaults;
@@ -20,6 +21,8 @@ type Options struct {
 	// ReserveFactor is the cluster's failover reserve, as a multiple of the
 	// largest relay's load; 0 for the default.
 	ReserveFactor float64
+	// ReservesDomain sets the policy topology.ReserveDomain.
+	ReservesDomain bool
 	// Exact simulates every client, however large the scenario.
 	Exact bool
 	// ReportProgress, if set, is called after each simulated second.
@@ -51,7 +54,12 @@ func runScaled(ctx context.Context, s *scenario.Scenario, w weights, options Opt
 	}
 	// A segment takes longer on a link that has been scaled down, and must not overflow its queue for that reason.
 	extraQueueTime := 2 * (getSegmentTime(scaled) - getSegmentTime(s))
+	var operations deterministic.Operations
+	if options.ReservesDomain {
+		operations.Reserve = topology.ReserveDomain
+	}
 	outcome, err := deterministic.Run(ctx, scaled, deterministic.Options{
+		Operations:      operations,
 		Conditions:      deterministic.Conditions{ExtraQueueTime: max(extraQueueTime, 0)},
 		ReportProgress:  options.ReportProgress,
 		DisableForecast: options.DisableForecast, DisableCalendar: options.DisableCalendar,

@@ -128,6 +128,7 @@ func (c *Controller) SetView(view *topology.View) {
 	k.parentShare = ledger.GetParentShare(c.self.Tier, fleet)
 	c.indexPeers(fleet)
 	c.weighSiteShare()
+	c.setDomainReserve(view.Policy)
 	k.maxLoad = links.ComputeMaxViewerRate(c.self.Tier, c.self.EgressRate, c.settings.ReserveFactor)
 }
 

@@ -216,6 +216,7 @@ func (c *Controller) FillReport(report *topology.Report) {
 	report.UpgradeFree = max(c.getFree(ledger.PriorityUpgrade), 0)
 	report.Free = c.getAdvertisedCapacity()
 	report.ReserveUsed = c.getReserveUsed()
+	report.DomainReserve = c.ledger.SumHolds(ledger.HoldDomainReserve)
 	report.DisplacedRate = c.queue.total.displacedRate + c.getRestoreShortfall()
 	if !c.health.monitor.IsSteady(c.tickedAt) { // the remaining fields draw moves
 		return

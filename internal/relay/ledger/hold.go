@@ -17,6 +17,7 @@ const (
 	HoldExpectedDemand                       // the queue, and the growth in demand
 	HoldLargeLoss                            // the viewers of several failed relays, which are still arriving
 	HoldDisplaced                            // those that wait here, or were lowered
+	HoldDomainReserve                        // the viewers of the largest failure domain
 	HoldReasonCount
 )
 
@@ -28,6 +29,7 @@ var holdReasonNames = [HoldReasonCount]string{
 	HoldExpectedDemand:     "expected_demand",
 	HoldLargeLoss:          "large_loss",
 	HoldDisplaced:          "displaced",
+	HoldDomainReserve:      "domain_reserve",
 }
 
 // String returns the reason's metric label.
