@@ -208,7 +208,7 @@ func TestInstanceWithoutRecordDoesNotDelayItsReplacement(t *testing.T) {
 
 func TestDomainReserveIsRentedBesideDemandAndReturned(t *testing.T) {
 	c := newCluster(t, autoscale.Settings{}, makeBehavior(20, 10))
-	ownedCapacity := float64(c.countRelays(autoscale.Active)) * relayLimit
+
 	reserve := 3.0 * relayLimit
 	c.afterReports = func() {
 		c.state.UpdateRelay(c.state.Observe().Relays[0].ID, func(relay *autoscale.Relay) { relay.DomainReserve = reserve })

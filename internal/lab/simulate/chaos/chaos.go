@@ -60,6 +60,7 @@ func GenerateScenario(seed int64, size Size) *scenario.Scenario {
 		fault, lengthS := g.drawFault(roundToTenth(atS))
 		if g.isOverlapping {
 			if atS > size.durationS-quietS-2 {
+				s.Faults = append(s.Faults, drawDomainLoss(seed, size))
 				return s
 			}
 			atS += g.random.ExpFloat64() * size.overlappingFaultGapS

@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/vokalo-live/vokalo/internal/lab/scenario"
@@ -113,4 +114,13 @@ func TestOnlyOverlappingRunsMayMissSegments(t *testing.T) {
 			t.Errorf("%+v: failures = %q", test, failures)
 		}
 	}
+}
+
+func TestEveryOddSeedLosesARegion(t *testing.T) {
+	forEachScenario(t, func(s *scenario.Scenario) {
+		isRegionLoss := func(fault scenario.Fault) bool { return fault.Target.Region != "" && fault.MayLower }
+		if hasLoss := slices.ContainsFunc(s.Faults, isRegionLoss); hasLoss != IsOverlapping(s.Seed) {
+			t.Errorf("the schedule loses a region: %v, expected that only with overlapping faults", hasLoss)
+		}
+	})
 }
