@@ -2,7 +2,6 @@ package admission
 
 import (
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -15,17 +14,6 @@ import (
 // See journal/large-losses.md.
 
 const (
-	// failoverWindow covers the time over which the viewers of a silent relay notice its failure.
-	failoverWindow = 2 * time.Second
-	// maxFailoverCount bounds the failovers that are kept of one window.
-	maxFailoverCount = 4096
-	// A count is unusual at minExcessCount and excessDeviationCount standard deviations above its Poisson mean.
-	minExcessCount       = 3
-	excessDeviationCount = 4
-	usualCountSmoothing  = 10 * time.Second
-	// Viewers that lose their own network leave every relay as fast as they arrive at it. Each departure beyond the
-	// usual ones therefore cancels departureWeight failovers.
-	departureWeight = 2
 	// minDomainFailureCount failures in one domain stand for all of it. It is a little under 3, since the usual
 	// failovers are discounted.
 	minDomainFailureCount = 2.5
@@ -40,15 +28,6 @@ const (
 	// largeLossTime is how long a large loss lasts after the latest resume from one of its relays.
 	largeLossTime = 10 * time.Second
 )
-
-// failover is one viewer's arrival from another relay.
-type failover struct {
-	at       time.Time
-	previous Tag
-	hops     int // redirects so far
-	// isCertain is false if previous may still be running.
-	isCertain bool
-}
 
 // failedRelay is a peer for whose failure there is evidence.
 type failedRelay struct {
@@ -66,13 +45,9 @@ func (r failedRelays) deleteOlderThan(limit time.Time) {
 
 // lossDetector has one relay's evidence about the failures of others.
 type lossDetector struct {
-	failovers  []failover  // within failoverWindow, oldest first
-	departures []time.Time // likewise, of viewers that were not asked to leave
-	// Moving averages of failoverTally.count and of the number of departures.
-	usualFailoverCount, usualDepartureCount float64
-
-	// Failovers name the suspects, and the view shows the lostRelays. No relay is both. Outside a
-	// large loss, it has only those of the last detectionTime.
+	failovers failoverHistory
+	// Failovers name the suspects, and the view shows the lostRelays. No relay is both. Outside a large loss,
+	// lostRelays has only those of the last detectionTime.
 	suspects, lostRelays failedRelays
 	// hasOutsideRelay says that the view has an edge or a cloud relay.
 	hasOutsideRelay bool
@@ -83,55 +58,14 @@ type lossDetector struct {
 	largeLossEndsAt time.Time
 }
 
-// failoverTally counts the failovers of one window. The counts leave out the relay that is named most, so that no
-// failure of one relay raises them.
-type failoverTally struct {
-	countsByTag         map[Tag]int
-	count, certainCount float64
-}
-
-func (d *lossDetector) tallyFailovers() failoverTally {
-	if len(d.failovers) == 0 {
-		return failoverTally{}
-	}
-	tally, certainCounts := failoverTally{countsByTag: map[Tag]int{}}, map[Tag]int{}
-	maxCount, maxCertainCount := 0, 0
-	for _, event := range d.failovers {
-		tally.countsByTag[event.previous]++
-		maxCount = max(maxCount, tally.countsByTag[event.previous])
-		tally.count++
-		if event.isCertain {
-			certainCounts[event.previous]++
-			maxCertainCount = max(maxCertainCount, certainCounts[event.previous])
-			tally.certainCount++
-		}
-	}
-	tally.count -= float64(maxCount)
-	tally.certainCount -= float64(maxCertainCount)
-	return tally
-}
-
 func (d *lossDetector) isLargeLoss(now time.Time) bool { return now.Before(d.largeLossEndsAt) }
 
-func (d *lossDetector) recordDeparture(now time.Time) {
-	if len(d.departures) < maxFailoverCount {
-		d.departures = append(d.departures, now)
-	}
-}
-
 func (d *lossDetector) advance(now time.Time, elapsed time.Duration) {
-	isOld := func(at time.Time) bool { return now.Sub(at) > failoverWindow }
-	d.failovers = slices.DeleteFunc(d.failovers, func(event failover) bool { return isOld(event.at) })
-	d.departures = slices.DeleteFunc(d.departures, isOld)
+	d.failovers.advance(now, elapsed, !d.isLargeLoss(now))
 	d.suspects.deleteOlderThan(now.Add(-suspicionTime))
-
-	weight := ledger.GetSmoothingWeight(elapsed, usualCountSmoothing)
-	d.usualDepartureCount += weight * (float64(len(d.departures)) - d.usualDepartureCount)
-	if d.isLargeLoss(now) {
-		return
+	if !d.isLargeLoss(now) {
+		d.lostRelays.deleteOlderThan(now.Add(-detectionTime))
 	}
-	d.usualFailoverCount += weight * (d.tallyFailovers().count - d.usualFailoverCount)
-	d.lostRelays.deleteOlderThan(now.Add(-detectionTime))
 }
 
 // observeView notes the peers that view shows as failed or as returned. It must precede their removal from the peers.
@@ -191,8 +125,9 @@ func (c *Controller) hasLostRelay(client *Client) bool {
 // observeFailover begins a large loss if event completes the evidence for one.
 func (c *Controller) observeFailover(event failover) {
 	d := &c.loss
-	if len(d.failovers) < maxFailoverCount {
-		d.failovers = append(d.failovers, event)
+	d.failovers.add(event)
+	// The viewers of one relay fill about a reserve at each other one.
+	if d.failovers.isBurst(c.getReserveRate() / max(c.getMeanViewerRate(), 1)) {
 		c.updateSuspects(event.at)
 	}
 	if d.isLargeLoss(event.at) || len(d.suspects)+len(d.lostRelays) < 2 {
@@ -213,38 +148,30 @@ func (c *Controller) isDisplaced(now time.Time, previous Tag) bool {
 	}
 	_, isLost := d.lostRelays[previous]
 	named, isSuspect := d.suspects[previous]
-	isCorroborated := isSuspect && (named.failoverCount > 1 || d.countFailures(named.peer) > 1)
+	isCorroborated := isSuspect &&
+		(named.failoverCount > 1 || d.countFailuresByDomain()[named.peer.GetFailureDomain()] > 1)
 	if isLost || isCorroborated {
 		d.largeLossEndsAt = now.Add(largeLossTime)
 	}
 	return isLost || isCorroborated
 }
 
-// updateSuspects suspects the peers that the latest failovers name, if those are too many for one failure or for chance.
+// updateSuspects suspects the peers that the latest failovers name. A failed cloud relay explains the uncertain ones.
 func (c *Controller) updateSuspects(now time.Time) {
-	d := &c.loss
-	if len(d.failovers) <= minExcessCount {
-		return
-	}
-	tally := d.tallyFailovers()
-	cancelledCount := departureWeight * max(float64(len(d.departures))-d.usualDepartureCount, 0)
-	isUnusual := func(count, meanCount float64) bool {
-		return count-cancelledCount >= meanCount+excessDeviationCount*math.Sqrt(meanCount)+minExcessCount
-	}
-	// The HLS players of one failed relay can name any holders, but at most about a reserve of them come here.
-	reserveCount := c.getReserveRate() / max(c.getMeanViewerRate(), 1)
-	isBurst := isUnusual(tally.certainCount, d.usualFailoverCount) ||
-		isUnusual(tally.count, d.usualFailoverCount+reserveCount)
-	if !isBurst {
-		return
+	d, counter := &c.loss, &c.loss.failovers.all
+	if d.hasFailedCloudRelay() {
+		counter = &d.failovers.certain
 	}
 	for _, p := range c.cluster.peers {
-		if count := tally.countsByTag[computeTag(p.hash)]; count > 0 {
-			if !d.isSuspect(p) {
-				c.cluster.removeTarget(p)
-			}
-			d.suspects[computeTag(p.hash)] = failedRelay{peer: p, since: now, failoverCount: count}
+		tag := computeTag(p.hash)
+		count := counter.counts[tag]
+		if count == 0 {
+			continue
 		}
+		if _, isKnown := d.suspects[tag]; !isKnown {
+			c.cluster.removeTarget(p)
+		}
+		d.suspects[tag] = failedRelay{peer: p, since: now, failoverCount: count}
 	}
 }
 
@@ -268,25 +195,22 @@ func (c *Controller) getMeanViewerRate() float64 {
 	return c.ledger.GetTypicalRate()
 }
 
-// countFailures returns the number of suspects and lost relays in the failure domain of p.
-func (d *lossDetector) countFailures(p *peer) (count int) {
-	for _, relays := range [...]failedRelays{d.suspects, d.lostRelays} {
-		for _, failed := range relays {
-			count += min(p.CountSharedRisks(failed.peer.Node), 1)
-		}
+// listFailedRelays returns the suspects and the lost relays, in no fixed order.
+func (d *lossDetector) listFailedRelays() []failedRelay {
+	return slices.AppendSeq(slices.Collect(maps.Values(d.suspects)), maps.Values(d.lostRelays))
+}
+
+func (d *lossDetector) countFailuresByDomain() map[string]int {
+	counts := map[string]int{}
+	for _, failed := range d.listFailedRelays() {
+		counts[failed.peer.GetFailureDomain()]++
 	}
-	return count
+	return counts
 }
 
 func (d *lossDetector) hasFailedCloudRelay() bool {
-	for _, relays := range [...]failedRelays{d.suspects, d.lostRelays} {
-		for _, failed := range relays {
-			if failed.peer.Tier == topology.TierCloud {
-				return true
-			}
-		}
-	}
-	return false
+	isCloud := func(failed failedRelay) bool { return failed.peer.Tier == topology.TierCloud }
+	return slices.ContainsFunc(d.listFailedRelays(), isCloud)
 }
 
 func (d *lossDetector) hasFailed(tag Tag) bool {
@@ -331,9 +255,10 @@ func (c *Controller) sumSuspectedRates() (rate float64) {
 		return 0
 	}
 	// Each of the usual failovers names a relay that has not failed.
-	failedShare := max(1-d.usualFailoverCount/float64(len(d.suspects)), 0)
+	failedShare := max(1-d.failovers.usualCount/float64(len(d.suspects)), 0)
+	failureCounts := d.countFailuresByDomain()
 	for _, p := range c.cluster.peers {
-		if failedShare*float64(d.countFailures(p)) >= minDomainFailureCount {
+		if failedShare*float64(failureCounts[p.GetFailureDomain()]) >= minDomainFailureCount {
 			rate += c.getViewerCapacity(p)
 		} else if d.isSuspect(p) {
 			rate += failedShare * c.getViewerCapacity(p)
