@@ -324,7 +324,11 @@ func (c *linkClient) dial() {
 	}
 	l := newLink(c.owner, c.options)
 	l.socket, l.handler.handleClose, c.current = process.Dial(peer.host, 2, l), c.scheduleRedial, l
-	l.socket.Send(linkHello{c.service, l.getClock()}, linkHandshakeSize)
+	helloSize := linkHandshakeSize
+	if !peer.isUp() { // the connection is refused before its handshake
+		helloSize = 0
+	}
+	l.socket.Send(linkHello{c.service, l.getClock()}, helloSize)
 	l.onHello = func() {
 		process.Charge(ecdsaHandshakeCost)
 		handler, err := c.serve(l)
