@@ -84,7 +84,7 @@ func TestViewersOfASilentRegionResumeLower(t *testing.T) {
 
 func TestAThirdOfTheCloudRelaysCostsNoSegment(t *testing.T) {
 	requireLowering(t, runLoss(t, "r01: 2, r02: 2", 12, everyPlayer,
-		"action: kill, target: {tier: cloud, select: random, count: 4}, may_lower: true, max_missed_hls: 3"), 10)
+		"action: kill, target: {tier: cloud, select: random, count: 4}, may_lower: true, max_missed_hls: 3"), 0)
 }
 
 // The HLS players of a cloud relay leave many holders, which have not failed.
