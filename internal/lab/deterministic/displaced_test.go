@@ -107,3 +107,15 @@ func TestDomainReserveHoldsARegionAtItsRenditions(t *testing.T) {
 	result := runLossWithReserve(t, topology.ReserveDomain, fourRegions, 1, everyPlayer, fault)
 	requireLowering(t, result, 0)
 }
+
+func TestViewersThatLoseTheirOwnNetworkAreNotLowered(t *testing.T) {
+	for _, seconds := range []int{2, 8} {
+		t.Run(fmt.Sprint(seconds, "s"), func(t *testing.T) {
+			const fault = "action: partition, from: [all], for_s: %d, target: {tier: viewer, select: random, share: 0.5}"
+			result := runLoss(t, fourRegions, 1, everyPlayer, fmt.Sprintf(fault, seconds))
+			if count := result.Statistics.UnrestoredCounts[24+seconds+2]; count > 0 {
+				t.Errorf("%d viewers are below their rendition, expected none", count)
+			}
+		})
+	}
+}

@@ -22,13 +22,22 @@ const (
 	departureWeight = 2
 )
 
+// FailureEvidence is how well a viewer's resume shows that the relay which it has left has failed.
+type FailureEvidence uint8
+
+// WeakEvidence is also that of an HLS player, which leaves its holder for any error, and of a handoff.
+const (
+	NoEvidence FailureEvidence = iota
+	WeakEvidence
+	StrongEvidence
+)
+
 // failover is one viewer's arrival from another relay.
 type failover struct {
 	at       time.Time
 	previous Tag
 	hops     int // redirects so far
-	// isCertain is false if previous may still be running.
-	isCertain bool
+	evidence FailureEvidence
 }
 
 // tagCounter counts failovers by the relay that they name.
@@ -51,15 +60,15 @@ func (t *tagCounter) countOthers() float64 { return float64(t.totalCount - t.max
 
 // failoverHistory has the failovers of the latest failoverWindow, and tells a burst of them from chance.
 type failoverHistory struct {
-	events       []failover  // oldest first
-	departures   []time.Time // likewise, of viewers that were not asked to leave
-	all, certain tagCounter
+	events      []failover  // oldest first
+	departures  []time.Time // likewise, of viewers that were not asked to leave
+	all, strong tagCounter
 	// Moving averages of all.countOthers and of the number of departures.
 	usualCount, usualDepartureCount float64
 }
 
 func (h *failoverHistory) add(event failover) {
-	if len(h.events) < maxFailoverCount {
+	if len(h.events) < maxFailoverCount && event.evidence != NoEvidence {
 		h.events = append(h.events, event)
 		h.count(event)
 	}
@@ -67,8 +76,8 @@ func (h *failoverHistory) add(event failover) {
 
 func (h *failoverHistory) count(event failover) {
 	h.all.add(event.previous)
-	if event.isCertain {
-		h.certain.add(event.previous)
+	if event.evidence == StrongEvidence {
+		h.strong.add(event.previous)
 	}
 }
 
@@ -83,7 +92,7 @@ func (h *failoverHistory) advance(now time.Time, elapsed time.Duration, isUsual 
 	isOld := func(at time.Time) bool { return now.Sub(at) > failoverWindow }
 	h.events = slices.DeleteFunc(h.events, func(event failover) bool { return isOld(event.at) })
 	h.departures = slices.DeleteFunc(h.departures, isOld)
-	h.all, h.certain = tagCounter{}, tagCounter{}
+	h.all, h.strong = tagCounter{}, tagCounter{}
 	for _, event := range h.events {
 		h.count(event)
 	}
@@ -94,13 +103,10 @@ func (h *failoverHistory) advance(now time.Time, elapsed time.Duration, isUsual 
 	}
 }
 
-// isBurst reports whether the failovers are too many for chance or for the failure of one relay. That relay's viewers
-// can name other relays if they are not certain, and about singleFailureCount of them come here.
-func (h *failoverHistory) isBurst(singleFailureCount float64) bool {
+// isUnusual reports whether counter has too many failovers for chance, beside explainedCount and those of one relay.
+func (h *failoverHistory) isUnusual(counter *tagCounter, explainedCount float64) bool {
 	cancelledCount := departureWeight * max(float64(len(h.departures))-h.usualDepartureCount, 0)
-	isUnusual := func(counter *tagCounter, meanCount float64) bool {
-		threshold := meanCount + excessDeviationCount*math.Sqrt(meanCount) + minExcessCount
-		return counter.countOthers()-cancelledCount >= threshold
-	}
-	return isUnusual(&h.certain, h.usualCount) || isUnusual(&h.all, h.usualCount+singleFailureCount)
+	meanCount := h.usualCount + explainedCount
+	threshold := meanCount + excessDeviationCount*math.Sqrt(meanCount) + minExcessCount
+	return counter.countOthers()-cancelledCount >= threshold
 }

@@ -17,6 +17,8 @@ const (
 	// minDomainFailureCount failures in one domain stand for all of it. It is a little under 3, since the usual
 	// failovers are discounted.
 	minDomainFailureCount = 2.5
+	// minBlamedShare of the failovers must name one domain for weak evidence to count.
+	minBlamedShare = 0.8
 
 	// usableCapacityShare of the free capacity is found in time, by random fallbacks and stale hints.
 	usableCapacityShare = 2.0 / 3
@@ -112,7 +114,7 @@ func (c *Controller) observeCapacity(loads *topology.Loads) {
 func (c *Controller) RecordFailover(now time.Time, previous Tag) (isDisplaced bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.observeFailover(failover{at: now, previous: previous})
+	c.observeFailover(failover{at: now, previous: previous, evidence: WeakEvidence})
 	return c.isDisplaced(now, previous) || c.loss.isLargeLoss(now) && c.loss.hasFailedCloudRelay()
 }
 
@@ -126,8 +128,7 @@ func (c *Controller) hasLostRelay(client *Client) bool {
 func (c *Controller) observeFailover(event failover) {
 	d := &c.loss
 	d.failovers.add(event)
-	// The viewers of one relay fill about a reserve at each other one.
-	if d.failovers.isBurst(c.getReserveRate() / max(c.getMeanViewerRate(), 1)) {
+	if c.hasFailoverBurst() {
 		c.updateSuspects(event.at)
 	}
 	if d.isLargeLoss(event.at) || len(d.suspects)+len(d.lostRelays) < 2 {
@@ -137,6 +138,36 @@ func (c *Controller) observeFailover(event failover) {
 	if hasSearchFailed || c.exceedsCapacity() {
 		c.beginLargeLoss(event.at)
 	}
+}
+
+// hasFailoverBurst reports whether the latest failovers show the failure of several relays. Weak evidence must exceed what
+// the HLS players of one relay cause, which is about a reserve, and must blame one domain. Players that have lost their
+// own network blame all.
+func (c *Controller) hasFailoverBurst() bool {
+	history := &c.loss.failovers
+	if history.isUnusual(&history.strong, 0) {
+		return true
+	}
+	return history.isUnusual(&history.all, c.getReserveRate()/c.getMeanViewerRate()) && c.isOneDomainNamed()
+}
+
+// isOneDomainNamed reports whether most of the latest failovers name a domain that has at most half of the relays.
+func (c *Controller) isOneDomainNamed() bool {
+	failovers := &c.loss.failovers.all
+	failoverCounts, relayCounts := map[string]int{}, map[string]int{}
+	for _, p := range c.cluster.peers {
+		if !isCentral(p.Node) {
+			domain := p.GetFailureDomain()
+			failoverCounts[domain] += failovers.counts[computeTag(p.hash)]
+			relayCounts[domain]++
+		}
+	}
+	for domain, count := range failoverCounts {
+		if float64(count) >= minBlamedShare*float64(failovers.totalCount) {
+			return 2*relayCounts[domain] <= len(c.cluster.peers)
+		}
+	}
+	return false
 }
 
 // isDisplaced reports whether the relay previous has failed as one of a large loss, which then lasts longer. One
@@ -156,11 +187,11 @@ func (c *Controller) isDisplaced(now time.Time, previous Tag) bool {
 	return isLost || isCorroborated
 }
 
-// updateSuspects suspects the peers that the latest failovers name. A failed cloud relay explains the uncertain ones.
+// updateSuspects suspects the peers that the latest failovers name. A failed cloud relay explains the weak ones.
 func (c *Controller) updateSuspects(now time.Time) {
 	d, counter := &c.loss, &c.loss.failovers.all
 	if d.hasFailedCloudRelay() {
-		counter = &d.failovers.certain
+		counter = &d.failovers.strong
 	}
 	for _, p := range c.cluster.peers {
 		tag := computeTag(p.hash)
@@ -189,10 +220,10 @@ func (c *Controller) getReserveRate() float64 {
 }
 
 func (c *Controller) getMeanViewerRate() float64 {
-	if viewers := c.ledger.GetTotal(ledger.KindViewer, ledger.KindHLS); viewers.Count > 0 {
+	if viewers := c.ledger.GetTotal(ledger.KindViewer, ledger.KindHLS); viewers.Rate > 0 {
 		return viewers.Rate / float64(viewers.Count)
 	}
-	return c.ledger.GetTypicalRate()
+	return max(c.ledger.GetTypicalRate(), 1)
 }
 
 // listFailedRelays returns the suspects and the lost relays, in no fixed order.

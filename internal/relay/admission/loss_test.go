@@ -57,6 +57,7 @@ func (c *lossCluster) newResume(previousIndex int) *ViewerRequest {
 	return &ViewerRequest{
 		Client: forStar(Client{Resume: true, Previous: ComputeNodeTag(c.getNode(previousIndex))}),
 		Rates:  testRates, Requested: highRendition, Current: highRendition, AcceptLower: true,
+		Evidence: StrongEvidence,
 	}
 }
 

@@ -65,8 +65,7 @@ func (c *Controller) selectResumeRendition(now time.Time, request *ViewerRequest
 	isDisplaced := false
 	if request.Cost.Kind == ledger.KindViewer && c.hasLostRelay(&request.Client) { // for HLS, see RecordFailover
 		if !request.IsRepeated {
-			isCertain := request.Handoff == ""
-			c.observeFailover(failover{at: now, previous: request.Previous, hops: request.Hops, isCertain: isCertain})
+			c.observeFailover(failover{at: now, previous: request.Previous, hops: request.Hops, evidence: request.Evidence})
 		}
 		isDisplaced = c.isDisplaced(now, request.Previous)
 	}

@@ -184,6 +184,7 @@ func (c *Core) authenticate(join *Join, now time.Time) error {
 			query.Displaced = ticket.Kind == auth.TicketDisplaced
 			join.sessionID, query.Previous = splitSession(ticket.Session)
 			join.ticketEpoch, join.isLowered = ticket.Epoch, ticket.Session&loweredBit != 0
+			query.Evidence = c.classifyResume(request, now)
 			query.ReplacesSession = join.Price == nil && c.isAttached(join.sessionID)
 			return nil
 		case ticket.Kind != auth.TicketQueue:
