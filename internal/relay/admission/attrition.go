@@ -43,7 +43,7 @@ func (c *Controller) isDisplacedByAttrition(client *Client) bool {
 	}
 	left := c.cluster.peers[index]
 	// One viewer alone may have a path that fails.
-	isCorroborated := left.isAvoided() || c.hasLostRelay(client) && c.loss.tallyFailovers().countsByTag[client.Previous] > 1
+	isCorroborated := left.isAvoided() || c.hasLostRelay(client) && c.loss.failovers.all.counts[client.Previous] > 1
 	lostRate := left.shares[ledger.PriorityCrowd] * left.EgressRate
 	return isCorroborated && lostRate > usableCapacityShare*c.health.outsideReserve
 }
