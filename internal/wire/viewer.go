@@ -35,6 +35,8 @@ type Session struct {
 	Ticket    string            `json:"ticket"`          // resume ticket
 	Fallbacks []string          `json:"fallbacks"`       // base URLs, in the order to try them
 	Parts     bool              `json:"parts,omitempty"` // the relay sends parts, and a record at least every timing.PartHeartbeatInterval
+	// CatchUp, in the first record of a resume, promises that interval until the first segment or part.
+	CatchUp bool `json:"catch_up,omitempty"`
 }
 
 // AppendFrame implements Message.

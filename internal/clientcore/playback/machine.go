@@ -66,6 +66,10 @@ type Machine struct {
 	// unread holds the bytes that followed a handoff record.
 	unread    []byte
 	handoffAt time.Duration
+	// isCatchingUp is true from a resume with wire.Session.CatchUp until its first media. The viewer has used up most of
+	// its margin, so a second stall must be noticed sooner. hasCaughtUp is false if the previous connection had no media:
+	// the relays may all be overloaded, and further resumes would add to that.
+	isCatchingUp, hasCaughtUp bool
 	// declineCount handoffs have been declined on this connection, the latest at declinedAt.
 	declineCount int
 	declinedAt   time.Duration
@@ -126,7 +130,7 @@ func (m *Machine) getTimeout() time.Duration {
 	case m.active != nil && m.active.parser.isInBody:
 		// In slow start, a record pauses for a round trip.
 		timeout = m.lastByteAt + max(wire.RecordSilenceTimeout, m.latency.GetRoundTrip()+timing.RetransmissionDelay)
-	case m.active != nil && m.active.sendsParts:
+	case m.active != nil && (m.active.sendsParts || m.isCatchingUp):
 		timeout = max(m.lastByteAt+timing.PartSilenceTimeout, m.declinedAt+minReadTime)
 	case m.active != nil:
 		timeout = max(m.lastByteAt+wire.SilenceTimeout, m.declinedAt+minReadTime)
@@ -212,6 +216,9 @@ func (m *Machine) disconnect(now time.Duration, cause error) {
 	m.closeAttempts()
 	m.closeActive()
 	m.observer.OnDisconnect(cause)
+	if m.isCatchingUp && cause == ErrSilence {
+		m.failureCount = 0 // that relay has answered, so the viewer's own network works
+	}
 	if m.failureCount++; m.failureCount > 2 {
 		now += m.drawBackoff()
 	}

@@ -43,6 +43,7 @@ func (m *Machine) handlePiece(now time.Duration, connection *Connection, next pi
 	}
 	switch next.recordType {
 	case wire.TypeSegment, wire.TypePart:
+		m.isCatchingUp, m.hasCaughtUp = false, true
 		if err := m.handleMedia(&connection.parser, next); err != nil {
 			return err
 		}
@@ -93,6 +94,7 @@ func (m *Machine) handleSession(now time.Duration, connection *Connection, body 
 	m.race, m.lastByteAt, m.keptRelay, connection.Target = race.Race[*Connection]{}, now, "", ""
 	m.pauseGuard.RecordInput()
 	m.lag.recordAccept(now)
+	m.isCatchingUp, m.hasCaughtUp = session.CatchUp && m.hasCaughtUp, false
 	m.hedges.count, m.declineCount = maxHedgeCount, 0
 	return nil
 }

@@ -73,7 +73,9 @@ func (c *Core) OpenSession(request *wire.WatchRequest, acceptance *Acceptance) (
 	if acceptance.Resumed && request.Handoff == wire.HandoffOverload {
 		s.lateMovedAt = c.now()
 	}
-	return s, s.newRecord(auth.TicketResume, acceptance.Rendition)
+	record := s.newRecord(auth.TicketResume, acceptance.Rendition)
+	record.CatchUp = acceptance.Resumed
+	return s, record
 }
 
 // NewAttachment describes the session, which was opened for request and acceptance, to the fan-out.

@@ -48,7 +48,7 @@ func (w *Worker) Attach(a Attachment) *Viewer {
 	}
 	v := &Viewer{
 		exchange: a.Exchange, session: a.Session, id: a.ID, order: attachCount.Add(1), epoch: a.Epoch, feed: f,
-		index: len(w.viewers), wroteAt: now, mediaAt: now,
+		index: len(w.viewers), wroteAt: now, mediaAt: now, isCatchingUp: a.Resumed,
 	}
 	v.retryTask.Run = func(now time.Time) { w.retryViewer(v, now) }
 	v.cursor = cursor{sequence: a.After, firstEpoch: a.Epoch, isResumed: a.Resumed, hasParts: a.Parts}

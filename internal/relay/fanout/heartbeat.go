@@ -30,7 +30,7 @@ func (w *Worker) listSilentViewers(now time.Time) {
 }
 
 func (v *Viewer) getHeartbeatInterval() time.Duration {
-	if v.cursor.hasParts {
+	if v.cursor.hasParts || v.isCatchingUp {
 		return timing.PartHeartbeatInterval
 	}
 	return timing.ViewerHeartbeatInterval

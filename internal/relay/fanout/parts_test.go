@@ -307,6 +307,24 @@ func TestHeartbeatWaitsForTheLastWakeUp(t *testing.T) {
 	}
 }
 
+func TestResumedViewerGetsFrequentHeartbeatsUntilItsFirstMedia(t *testing.T) {
+	e := newVirtualEdge(t, nil)
+	v := e.attachViewer(false)
+	v.connect(e)
+	countWrites := func() int {
+		previousCount := len(v.writes)
+		e.run(4 * timing.PartHeartbeatInterval)
+		return len(v.writes) - previousCount
+	}
+	if count := countWrites(); count < 4 {
+		t.Errorf("%d heartbeats were sent before the first segment, expected 4 or more", count)
+	}
+	e.streamParts(0, 2*partsPerSegment)
+	if count := countWrites(); count > 2 {
+		t.Errorf("%d heartbeats were sent after it, expected at most 2", count)
+	}
+}
+
 // 100 viewers use 80% of the link. 15 newcomers then need the bytes of 1.2 s of the remainder.
 func TestCatchUpYieldsToOtherViewers(t *testing.T) {
 	const partSize = 1000

@@ -55,8 +55,9 @@ type Viewer struct {
 	generation             uint32
 	index                  int // in Worker.viewers; -1 once closed
 
-	records  []byte // control records not yet written
-	isBehind bool   // in Worker.behind
+	records      []byte // control records not yet written
+	isBehind     bool   // in Worker.behind
+	isCatchingUp bool   // see wire.Session.CatchUp
 
 	retryTask  delivery.Task
 	retryDelay time.Duration

@@ -1,0 +1,32 @@
+package playback
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/vokalo-live/vokalo/internal/timing"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+func TestSecondStallIsNoticedSoonerOnce(t *testing.T) {
+	h := startPlaying(t)
+	h.send("http://a", encodeSegment(8, 100))
+	resumeAt := func(relay, fallback string) {
+		h.machine.HandleResponse(h.now, h.findConnection(relay), Response{Status: http.StatusOK})
+		h.send(relay, wire.Session{Ticket: "resume", Fallbacks: []string{fallback}, CatchUp: true}.AppendFrame(nil))
+	}
+	h.advanceBy(wire.SilenceTimeout)
+	resumeAt("http://f", "http://g")
+	h.advanceBy(timing.PartSilenceTimeout - 1)
+	h.expectOpen("http://f")
+	h.advanceBy(1)
+	resumeAt("http://g", "http://h")
+	h.advanceBy(wire.SilenceTimeout - 1)
+	h.expectOpen("http://g")
+	h.send("http://g", encodeSegment(9, 100))
+	h.advanceBy(wire.SilenceTimeout)
+	resumeAt("http://h", "http://i")
+	h.send("http://h", encodeSegment(10, 100))
+	h.advanceBy(wire.SilenceTimeout - 1)
+	h.expectOpen("http://h")
+}
