@@ -42,8 +42,9 @@ type Evidence struct {
 	CutLinkRate float64
 	// HasLoad says that a client or another relay depends on the relay.
 	HasLoad bool
-	// ClientCount is the number of viewers and sellers, and DepartureCount the number that have left during the tick.
-	ClientCount, DepartureCount int
+	// ClientCount is the number of viewers and sellers. During the tick DepartureCount have left, and ArrivalCount have
+	// failed over from other relays.
+	ClientCount, DepartureCount, ArrivalCount int
 }
 
 // Monitor is a relay's own Score. It is not safe for concurrent use.
@@ -65,7 +66,7 @@ type Monitor struct {
 	isConfirmed bool          // the latest hint has allowed for this relay's penalty
 }
 
-type clientSample struct{ clientCount, departureCount int }
+type clientSample struct{ clientCount, departureCount, arrivalCount int }
 
 // NewMonitor returns a monitor that expects an Observe every interval.
 func NewMonitor(interval time.Duration) *Monitor {
@@ -81,8 +82,9 @@ func (m *Monitor) Observe(now time.Time, evidence *Evidence) (isNewFault bool) {
 		m.score.RecordDisturbance(now)
 	}
 	hasSupplyFallen := m.observeSupply(now, evidence)
-	peakCount, departureCount := m.observeClients(evidence)
-	failoverCount := min(m.hint.FailoverCount, departureCount)
+	peakCount, departureCount, arrivalCount := m.observeClients(evidence)
+	// Clients that lose their own network arrive at every relay as fast as they leave it.
+	failoverCount := min(m.hint.FailoverCount, departureCount) - arrivalCount
 	hasFailovers := failoverCount >= minFailoverCount && float64(failoverCount) >= minFailoverShare*float64(peakCount)
 
 	var description string
@@ -126,16 +128,18 @@ func (m *Monitor) observeSupply(now time.Time, evidence *Evidence) (hasFallen bo
 	return hasFallen && now.Sub(m.shortSince) < maxShortageTime
 }
 
-// observeClients returns the largest number of clients, and the number of departures, within departureWindow.
-func (m *Monitor) observeClients(evidence *Evidence) (peakCount, departureCount int) {
+// observeClients returns the largest number of clients, and the sums of departures and arrivals, within departureWindow.
+func (m *Monitor) observeClients(evidence *Evidence) (peakCount, departureCount, arrivalCount int) {
 	if len(m.clients) >= int(departureWindow/m.interval) {
 		m.clients = m.clients[1:]
 	}
-	m.clients = append(m.clients, clientSample{evidence.ClientCount, evidence.DepartureCount})
+	m.clients = append(m.clients, clientSample{evidence.ClientCount, evidence.DepartureCount, evidence.ArrivalCount})
 	for _, sample := range m.clients {
-		peakCount, departureCount = max(peakCount, sample.clientCount), departureCount+sample.departureCount
+		peakCount = max(peakCount, sample.clientCount)
+		departureCount += sample.departureCount
+		arrivalCount += sample.arrivalCount
 	}
-	return peakCount, departureCount
+	return peakCount, departureCount, arrivalCount
 }
 
 func (m *Monitor) recordFault(now time.Time, description string, hasFailedClients bool) (isNew bool) {

@@ -48,7 +48,7 @@ func (tier *testTier) run(duration time.Duration) {
 			if !r.isPaused {
 				r.Observe(tier.now, &r.evidence)
 			}
-			r.evidence.DepartureCount = 0
+			r.evidence.DepartureCount, r.evidence.ArrivalCount = 0, 0
 			reports = append(reports, Relay{Node: &r.node, Report: &topology.Report{Health: r.GetReport()}})
 		}
 		reports[0].Report.Failovers = tier.failovers
@@ -129,13 +129,14 @@ func TestLoadAndALastingSupplyAreNoFault(t *testing.T) {
 
 func TestFailoversCountOnlyForMostClientsThatReallyLeft(t *testing.T) {
 	for _, test := range []struct {
-		namedCount, departureCount int
-		expectedFactor             float64
-	}{{80, 80, 0}, {30, 80, 1}, {80, 5, 1}} {
+		namedCount, departureCount, arrivalCount int
+		expectedFactor                           float64
+	}{{80, 80, 5, 0}, {30, 80, 0, 1}, {80, 5, 0, 1}, {80, 80, 70, 1}} {
 		tier := newTestTier(10)
 		r := tier.relays[1]
 		tag := topology.ComputeTag(topology.HashString(r.node.ID))
 		tier.failovers, r.evidence.DepartureCount = []topology.Failovers{{Tag: tag, Count: test.namedCount}}, test.departureCount
+		r.evidence.ArrivalCount = test.arrivalCount
 		tier.run(time.Second)
 		r.requireFactor(t, test.expectedFactor, "")
 		if tier.run(5 * time.Second); r.HasRelapsed() {

@@ -111,7 +111,7 @@ func TestDomainReserveHoldsARegionAtItsRenditions(t *testing.T) {
 func TestViewersThatLoseTheirOwnNetworkAreNotLowered(t *testing.T) {
 	for _, seconds := range []int{2, 8} {
 		t.Run(fmt.Sprint(seconds, "s"), func(t *testing.T) {
-			const fault = "action: partition, from: [all], for_s: %d, target: {tier: viewer, select: random, share: 0.2}"
+			const fault = "action: partition, from: [all], for_s: %d, target: {tier: viewer, select: random, share: 0.5}"
 			result := runLoss(t, fourRegions, 1, everyPlayer, fmt.Sprintf(fault, seconds))
 			if count := result.Statistics.UnrestoredCounts[24+seconds+2]; count > 0 {
 				t.Errorf("%d viewers are below their rendition, expected none", count)

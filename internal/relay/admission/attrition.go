@@ -27,14 +27,13 @@ func (c *Controller) sumOutsideReserve(loads *topology.Loads) float64 {
 	return rate
 }
 
-// isDisplacedByAttrition reports whether client leaves a relay that has failed it, while another has a penalty and the
-// reserve that is left would not hold the viewers of both. The central tier does not count: its parents need that
-// capacity when one of them stalls.
-func (c *Controller) isDisplacedByAttrition(client *Client) bool {
-	isLeft := func(p *peer) bool { return computeTag(p.hash) == client.Previous }
+// isDisplacedByAttrition reports whether the viewer of request leaves a relay that has failed it, while another has a
+// penalty and the reserve that is left would not hold the viewers of both. The central tier does not count: its parents
+// need that capacity when one of them stalls.
+func (c *Controller) isDisplacedByAttrition(request *ViewerRequest) bool {
+	isLeft := func(p *peer) bool { return computeTag(p.hash) == request.Previous }
 	isOtherFailure := func(p *peer) bool { return p.isAvoided() && !isCentral(p.Node) && !isLeft(p) }
-	hasFailed := c.hasLostRelay(client) || client.Handoff == wire.HandoffOverload
-	if !hasFailed || !slices.ContainsFunc(c.cluster.penalized, isOtherFailure) {
+	if !slices.ContainsFunc(c.cluster.penalized, isOtherFailure) {
 		return false
 	}
 	index := slices.IndexFunc(c.cluster.peers, isLeft)
@@ -42,10 +41,23 @@ func (c *Controller) isDisplacedByAttrition(client *Client) bool {
 		return false
 	}
 	left := c.cluster.peers[index]
-	// One viewer alone may have a path that fails.
-	isCorroborated := left.isAvoided() || c.hasLostRelay(client) && c.loss.failovers.all.counts[client.Previous] > 1
 	lostRate := left.shares[ledger.PriorityCrowd] * left.EgressRate
-	return isCorroborated && lostRate > usableCapacityShare*c.health.outsideReserve
+	return lostRate > usableCapacityShare*c.health.outsideReserve && c.hasFailedViewer(left, request)
+}
+
+// hasFailedViewer reports whether the viewer of request leaves left for a fault of that relay, and not of its own path.
+func (c *Controller) hasFailedViewer(left *peer, request *ViewerRequest) bool {
+	if request.Handoff == wire.HandoffOverload {
+		hasLostCapacity := !slices.Contains(c.cluster.withheld.peers, left)
+		return left.isAvoided() && hasLostCapacity
+	}
+	if !c.hasLostRelay(&request.Client) || request.Evidence == NoEvidence {
+		return false
+	}
+	// One viewer alone may have a path that fails. When many have, they leave this relay as fast as they arrive.
+	history := &c.loss.failovers
+	namedCount := float64(history.all.counts[request.Previous]) - history.countCancelled()
+	return namedCount > 1 || left.isAvoided() && namedCount > 0
 }
 
 // getParentExcess returns the rate of the viewers that must leave a central relay while another has a penalty. At that

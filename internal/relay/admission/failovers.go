@@ -105,8 +105,12 @@ func (h *failoverHistory) advance(now time.Time, elapsed time.Duration, isUsual 
 
 // isUnusual reports whether counter has too many failovers for chance, beside explainedCount and those of one relay.
 func (h *failoverHistory) isUnusual(counter *tagCounter, explainedCount float64) bool {
-	cancelledCount := departureWeight * max(float64(len(h.departures))-h.usualDepartureCount, 0)
 	meanCount := h.usualCount + explainedCount
 	threshold := meanCount + excessDeviationCount*math.Sqrt(meanCount) + minExcessCount
-	return counter.countOthers()-cancelledCount >= threshold
+	return counter.countOthers()-h.countCancelled() >= threshold
+}
+
+// countCancelled returns the number of failovers that this relay's own unusual departures explain.
+func (h *failoverHistory) countCancelled() float64 {
+	return departureWeight * max(float64(len(h.departures))-h.usualDepartureCount, 0)
 }

@@ -28,9 +28,9 @@ type IDSet map[string]bool
 
 // health is the relay's own score, and its evidence about the others.
 type health struct {
-	monitor        *healthscore.Monitor
-	departureCount int  // since the latest tick
-	hasNewFault    bool // see TakeNewFault
+	monitor                      *healthscore.Monitor
+	departureCount, arrivalCount int  // since the latest tick; see healthscore.Evidence
+	hasNewFault                  bool // see TakeNewFault
 
 	// failovers has the counts of the current and the previous failoverPeriod, by the tag of the relay that was left.
 	failovers [2]map[Tag]int
@@ -45,6 +45,7 @@ type health struct {
 func (c *Controller) observeHealth(now time.Time) {
 	h, evidence := &c.health, c.ledger.GetHealthEvidence()
 	evidence.DepartureCount, h.departureCount = h.departureCount, 0
+	evidence.ArrivalCount, h.arrivalCount = h.arrivalCount, 0
 	h.hasNewFault = h.monitor.Observe(now, &evidence) || h.hasNewFault
 	c.applyHealthFactor()
 	if now.Sub(h.rotatedAt) >= failoverPeriod {
@@ -102,6 +103,7 @@ func (c *Controller) isExplainedByParents(client *Client) bool {
 func (c *Controller) recordFailover(client *Client) {
 	if client.Resume && c.hasLostRelay(client) && c.health.failovers[0] != nil {
 		c.health.failovers[0][client.Previous]++
+		c.health.arrivalCount++
 	}
 }
 

@@ -70,7 +70,7 @@ func (c *Controller) selectResumeRendition(now time.Time, request *ViewerRequest
 		isDisplaced = c.isDisplaced(now, request.Previous)
 	}
 	if request.Cost.Kind == ledger.KindViewer && !isDisplaced {
-		if isDisplaced = c.isDisplacedByAttrition(&request.Client); isDisplaced && !c.loss.isLargeLoss(now) {
+		if isDisplaced = c.isDisplacedByAttrition(request); isDisplaced && !c.loss.isLargeLoss(now) {
 			c.beginLargeLoss(now)
 		}
 	}
