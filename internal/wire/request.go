@@ -34,6 +34,8 @@ type WatchRequest struct {
 	Handoff      HandoffReason    // set when following a handoff
 	CDN          string           // CDNAccepted or CDNReturning if the viewer can watch at a CDN
 	Hops         int              // redirects so far; set by relays
+	// IsDisplaced is set by a relay that has found a large loss, in the redirect of a viewer that it would lower.
+	IsDisplaced bool
 	// IsCurrentUnknown: the request has a Ticket and no parameter current, so Current is not valid.
 	IsCurrentUnknown bool
 }
@@ -60,6 +62,7 @@ func (r *WatchRequest) FormatTarget() string {
 	appendParameter("current", strconv.Itoa(r.Current), r.Current != 0 || r.Ticket != "" && !r.IsCurrentUnknown)
 	appendParameter("handoff", string(r.Handoff), r.Handoff != "")
 	appendParameter("cdn", r.CDN, r.CDN != "")
+	appendParameter("displaced", "1", r.IsDisplaced)
 	appendParameter("hops", strconv.Itoa(r.Hops), r.Hops != 0)
 	return string(target)
 }
@@ -108,6 +111,7 @@ func ParseWatchRequest(stream, rawQuery string) (WatchRequest, error) {
 		Current:     int(parseNumber("current", 8)),
 		Handoff:     HandoffReason(query.Get("handoff")),
 		CDN:         query.Get("cdn"),
+		IsDisplaced: parseNumber("displaced", 1) == 1,
 		Hops:        int(parseNumber("hops", 8)),
 	}
 	request.IsCurrentUnknown = request.Ticket != "" && query.Get("current") == ""

@@ -197,3 +197,18 @@ func TestWaitingViewerRetriesSoonerThanTheQueueAndHoldsCapacity(t *testing.T) {
 		}
 	}
 }
+
+func TestRedirectedViewerIsLoweredByARelayWithoutEvidence(t *testing.T) {
+	c := newLossCluster(1, 1)
+	c.countLowered(200, lossRegionSize)
+	request := c.newResume(0)
+	decision := c.relay.AdmitViewer(c.now, request)
+	if decision.Action != Redirect {
+		t.Fatalf("decision is %+v, expected a redirect", decision)
+	}
+	redirected := c.newResume(0)
+	redirected.Hops, redirected.IsOfLargeLoss = 1, request.IsOfLargeLoss
+	if next := c.relays[decision.URL].AdmitViewer(c.now, redirected); next.Action != Admit || !next.Entry.IsLowered {
+		t.Errorf("decision of the target is %+v, expected a lowered entry", next)
+	}
+}

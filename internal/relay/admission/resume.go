@@ -67,7 +67,7 @@ func (c *Controller) selectResumeRendition(now time.Time, request *ViewerRequest
 		if !request.IsRepeated {
 			c.observeFailover(failover{at: now, previous: request.Previous, hops: request.Hops, evidence: request.Evidence})
 		}
-		isDisplaced = c.isDisplaced(now, request.Previous)
+		isDisplaced = c.isDisplaced(now, request.Previous) || request.IsOfLargeLoss
 	}
 	if request.Cost.Kind == ledger.KindViewer && !isDisplaced {
 		if isDisplaced = c.isDisplacedByAttrition(request); isDisplaced && !c.loss.isLargeLoss(now) {
@@ -76,7 +76,7 @@ func (c *Controller) selectResumeRendition(now time.Time, request *ViewerRequest
 	}
 	switch {
 	case request.AcceptLower && isDisplaced && current > 0 && !request.ReplacesSession:
-		request.Cost.IsLowered = true
+		request.Cost.IsLowered, request.IsOfLargeLoss = true, true
 		return 0
 	case request.AcceptLower, current == request.Requested, request.Unavailable.Has(request.Requested):
 		return current

@@ -145,6 +145,7 @@ func (c *Core) decide(join *Join, status *wire.Status) Outcome {
 			Entry: decision.Entry, Fallbacks: c.Admission.PickFallbacks(), Resumed: query.Resume,
 		}}
 	case admission.Redirect:
+		request.IsDisplaced = query.IsOfLargeLoss // the target may get too few resumes, or none that it can judge
 		return Outcome{RedirectURL: decision.URL}
 	case admission.Queue:
 		return Outcome{Refusal: c.newQueueRefusal(join, decision, now)}
@@ -184,7 +185,7 @@ func (c *Core) authenticate(join *Join, now time.Time) error {
 			query.Displaced = ticket.Kind == auth.TicketDisplaced
 			join.sessionID, query.Previous = splitSession(ticket.Session)
 			join.ticketEpoch, join.isLowered = ticket.Epoch, ticket.Session&loweredBit != 0
-			query.Evidence = c.classifyResume(request, now)
+			query.Evidence, query.IsOfLargeLoss = c.classifyResume(request, now), request.IsDisplaced
 			query.ReplacesSession = join.Price == nil && c.isAttached(join.sessionID)
 			return nil
 		case ticket.Kind != auth.TicketQueue:
