@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// A batch is dropped once it has failed maxAttemptCount times and for minRetryTime.
+	// A batch or a deferred event is dropped once it has failed maxAttemptCount times and for minRetryTime.
 	maxAttemptCount = 16
 	minRetryTime    = 10 * time.Minute
 	firstRetryDelay = time.Second
@@ -47,69 +47,111 @@ func isRefusal(err error) bool {
 	return status.statusCode/100 == 4 && !isTemporary && status.retryAfter <= 0
 }
 
-// deliverEvents sends the first events of queue, and returns those that it is done with, of which droppedCount are lost.
-// It returns none if ctx ends first.
-func (r *receiver) deliverEvents(ctx context.Context, queue Queue) (done batch, droppedCount int, err error) {
-	startedAt := time.Now()
-	for attempt, delay := 1, firstRetryDelay; ; attempt, delay = attempt+1, min(2*delay, maxRetryDelay) {
-		current := r.readBatch(queue)
-		if len(current.events) == 0 {
-			return current, 0, nil
+// backoff holds the failed attempts to send the same events.
+type backoff struct {
+	startedAt    time.Time
+	failureCount int
+	delay        time.Duration // before the next attempt
+}
+
+func (b *backoff) addFailure() {
+	b.failureCount++
+	b.delay = min(max(2*b.delay, firstRetryDelay), maxRetryDelay)
+}
+
+func (b *backoff) isExhausted() bool {
+	return b.failureCount >= maxAttemptCount && time.Since(b.startedAt) >= minRetryTime
+}
+
+// deferredEvent is retried alone, so that it holds up no other.
+type deferredEvent struct {
+	queuedEvent
+	backoff
+	retryAt time.Time
+}
+
+// deliverBatch sends the next batch until some of its events are finished, or until ctx ends.
+func (d *delivery) deliverBatch(ctx context.Context) {
+	attempts := backoff{startedAt: time.Now()}
+	for ctx.Err() == nil {
+		events := d.readBatch()
+		if len(events) == 0 {
+			return
 		}
-		if err = r.postEvents(ctx, current.events); err == nil {
-			return current, 0, nil
-		} else if isRefusal(err) && len(current.events) > 1 {
-			if doneCount, refusedCount := r.postSingly(ctx, current.events); doneCount > 0 {
-				current.events = current.events[:doneCount]
-				return current, refusedCount, err
-			}
+		err := d.postEvents(ctx, events)
+		if isRefusal(err) && len(events) > 1 && d.postSingly(ctx, events) {
+			return
 		}
-		if attempt == 1 {
-			r.logger.Warn("webhook failed; retrying", "error", err)
-		} else if attempt >= maxAttemptCount && time.Since(startedAt) >= minRetryTime && ctx.Err() == nil {
-			return current, len(current.events), err
+		if attempts.addFailure(); err == nil || attempts.isExhausted() && ctx.Err() == nil {
+			d.finishEvents(events, err)
+			return
 		}
-		if r.waitForRetry(ctx, queue, current, delay, err); ctx.Err() != nil {
-			return batch{}, 0, ctx.Err()
+		if attempts.failureCount == 1 {
+			d.logger.Warn("webhook failed; retrying", "error", err)
+		}
+		d.waitForRetry(ctx, len(events), attempts.delay, err)
+		if isRefusal(err) {
+			d.retryDeferred(ctx)
+			d.advanceCursor(ctx)
 		}
 	}
 }
 
-// postSingly sends each of a refused batch's events alone, and returns how many leading ones it is done with. It gives
-// up only an event that is refused both before and after the receiver has accepted a later one.
-func (r *receiver) postSingly(ctx context.Context, events []Event) (doneCount, refusedCount int) {
-	for index := 0; index < len(events) && index-doneCount < maxRefusalCount; index++ {
-		if err := r.postEvents(ctx, events[index:index+1]); isRefusal(err) {
+// postSingly sends each of a refused batch's events alone, and reports whether any was accepted. It defers those that
+// are refused before an accepted one.
+func (d *delivery) postSingly(ctx context.Context, events []queuedEvent) bool {
+	firstRefused := 0
+	for index := 0; index < len(events) && index-firstRefused < maxRefusalCount; index++ {
+		if err := d.postEvents(ctx, events[index:index+1]); isRefusal(err) {
 			continue
 		} else if err != nil {
 			break
 		}
-		for ; doneCount < index; doneCount++ {
-			if err := r.postEvents(ctx, events[doneCount:doneCount+1]); isRefusal(err) {
-				refusedCount++
-			} else if err != nil {
-				return doneCount, refusedCount
-			}
+		for _, event := range events[firstRefused:index] {
+			d.logger.Warn("webhook event refused; retrying it after later ones", "event", event.ID)
+			d.deferred = append(d.deferred, deferredEvent{queuedEvent: event, backoff: backoff{startedAt: time.Now()}})
 		}
-		doneCount++
+		d.finishEvents(events[index:index+1], nil)
+		firstRefused = index + 1
 	}
-	return doneCount, refusedCount
+	return firstRefused > 0
+}
+
+// retryDeferred sends the deferred events that are due. It stops at a failure that is no refusal.
+func (d *delivery) retryDeferred(ctx context.Context) {
+	for index := range d.deferred {
+		event := &d.deferred[index]
+		if time.Now().Before(event.retryAt) {
+			continue
+		}
+		events := []queuedEvent{event.queuedEvent}
+		err := d.postEvents(ctx, events)
+		event.addFailure()
+		event.retryAt = time.Now().Add(event.delay)
+		if err == nil || event.isExhausted() && ctx.Err() == nil {
+			d.finishEvents(events, err)
+		} else if !isRefusal(err) {
+			d.waitForRetry(ctx, 0, firstRetryDelay, err)
+			break
+		}
+	}
+	d.deferred = slices.DeleteFunc(d.deferred, func(event deferredEvent) bool { return d.finished[event.number] })
 }
 
 // waitForRetry waits for delay, or for as long as failure asks. After a refusal of a few events, it waits only until
 // there is another, which the receiver may accept.
-func (r *receiver) waitForRetry(ctx context.Context, queue Queue, failed batch, delay time.Duration, failure error) {
+func (d *delivery) waitForRetry(ctx context.Context, failedCount int, delay time.Duration, failure error) {
 	status, _ := errors.AsType[statusError](failure)
 	ctx, cancel := context.WithTimeout(ctx, max(delay, min(status.retryAfter, maxRequestedDelay)))
 	defer cancel()
-	if !isRefusal(failure) || len(failed.events) >= maxRefusalCount {
+	if !isRefusal(failure) || failedCount >= maxRefusalCount {
 		<-ctx.Done()
 	}
 	for ctx.Err() == nil {
 		select {
 		case <-ctx.Done():
 		case <-time.After(firstRetryDelay):
-			if queued, _, _ := queue.ListEvents(r.key, maxRefusalCount); len(queued) > len(failed.events) {
+			if len(d.readBatch()) > failedCount {
 				return
 			}
 		}

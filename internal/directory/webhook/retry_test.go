@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strings"
@@ -22,6 +23,7 @@ type listQueue struct {
 	count, next int
 	interval    time.Duration
 	startedAt   time.Time
+	onDelivery  func(state.EventDelivery) // may be nil
 }
 
 func (q *listQueue) ListEvents(_ string, limit int) (events []state.Event, first, lostCount uint64) {
@@ -35,6 +37,9 @@ func (q *listQueue) ListEvents(_ string, limit int) (events []state.Event, first
 
 func (q *listQueue) RecordDelivery(_ context.Context, delivery state.EventDelivery) error {
 	q.next = int(delivery.Next)
+	if q.onDelivery != nil {
+		q.onDelivery(delivery)
+	}
 	return nil
 }
 
@@ -95,6 +100,41 @@ func TestReceiverThatRefusesEverythingForAWhileLosesNothing(t *testing.T) {
 		})
 		if slices.Sort(accepted); len(slices.Compact(accepted)) != 30 {
 			t.Fatalf("only %v were accepted", accepted)
+		}
+	}
+}
+
+// A load balancer has two backends, of which one refuses every request for 5 minutes.
+func TestIntermittentRefusalsLoseNothing(t *testing.T) {
+	for seed := range uint64(20) {
+		random, repairedAt := rand.New(rand.NewPCG(seed, 0)), time.Time{}
+		queue := listQueue{count: 100, interval: time.Duration(seed) * time.Second / 10}
+		accepted := runSender(t, queue, 7*time.Minute, func(_ []int, _ int, response *http.Response) {
+			isFirst := repairedAt.IsZero()
+			if isFirst {
+				repairedAt = time.Now().Add(5 * time.Minute)
+			}
+			if isFirst || random.IntN(2) == 0 && time.Now().Before(repairedAt) {
+				response.StatusCode = http.StatusNotFound
+			}
+		})
+		if slices.Sort(accepted); len(accepted) != queue.count || len(slices.Compact(accepted)) != queue.count {
+			t.Errorf("with seed %d, %v were accepted, expected each of %d once", seed, accepted, queue.count)
+		}
+	}
+}
+
+func TestRefusedEventStaysQueuedUntilItIsGivenUp(t *testing.T) {
+	for duration, expected := range map[time.Duration]uint64{9 * time.Minute: 1, 13 * time.Minute: 3} {
+		var next uint64
+		queue := listQueue{count: 3, onDelivery: func(delivery state.EventDelivery) { next = delivery.Next }}
+		accepted := runSender(t, queue, duration, func(epochs []int, _ int, response *http.Response) {
+			if slices.Contains(epochs, 1) {
+				response.StatusCode = http.StatusBadRequest
+			}
+		})
+		if next != expected || !slices.Equal(accepted, []int{0, 2}) {
+			t.Errorf("after %v the cursor is %d, expected %d; %v were accepted", duration, next, expected, accepted)
 		}
 	}
 }

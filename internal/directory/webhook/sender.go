@@ -3,7 +3,6 @@ package webhook
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
@@ -64,7 +63,8 @@ func ComputeSignature(secret string, now time.Time, body []byte) string {
 	return fmt.Sprintf("t=%d,v1=%x", now.Unix(), mac.Sum(nil))
 }
 
-// Sender delivers events to each receiver in order, and at least once. A slow receiver delays no other.
+// Sender delivers events to each receiver at least once, and in order unless it refuses some.
+// A slow receiver delays no other.
 type Sender struct{ receivers []*receiver }
 
 type receiver struct {
@@ -111,65 +111,18 @@ func (s *Sender) Run(ctx context.Context, queue Queue) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	for _, r := range s.receivers {
-		group.Go(func() {
-			for ctx.Err() == nil {
-				select {
-				case <-time.After(pollInterval):
-					r.deliverNextBatch(ctx, queue)
-				case <-ctx.Done():
-				}
-			}
-		})
-	}
-}
-
-// batch is the first events of a receiver's queue.
-type batch struct {
-	events           []Event
-	first, lostCount uint64 // see Queue.ListEvents
-}
-
-// readBatch returns as many events as fit maxBatchSize and maxBodySize.
-func (r *receiver) readBatch(queue Queue) (b batch) {
-	var queued []state.Event
-	queued, b.first, b.lostCount = queue.ListEvents(r.key, maxBatchSize)
-	size := 0
-	for index, event := range queued {
-		number := *cmp.Or(event.OriginalNumber, new(b.first+uint64(index)))
-		event.OriginalNumber = nil
-		added := Event{ID: fmt.Sprintf("%s/%d/%s/%d", event.Stream, event.Show, event.Type, number), Event: event}
-		encoded, _ := json.Marshal(added) // postEvents reports an error
-		if size += len(encoded) + len(","); size > maxBodySize {
-			break
-		}
-		b.events = append(b.events, added)
-	}
-	return b
-}
-
-// deliverNextBatch leaves the batch in queue if ctx ends first, so that the next leader sends it.
-func (r *receiver) deliverNextBatch(ctx context.Context, queue Queue) {
-	done, droppedCount, err := r.deliverEvents(ctx, queue)
-	if len(done.events) == 0 {
-		return
-	}
-	r.deliveredCount.Add(float64(len(done.events) - droppedCount))
-	r.droppedCount.Add(float64(done.lostCount) + float64(droppedCount))
-	if done.lostCount > 0 {
-		r.logger.Error("webhook events dropped", "count", done.lostCount, "error", "the queue was full")
-	}
-	if droppedCount > 0 {
-		r.logger.Error("webhook events dropped", "count", droppedCount, "error", err)
-	}
-	delivery := state.EventDelivery{Receiver: r.key, Next: done.first + uint64(len(done.events))}
-	if err := queue.RecordDelivery(ctx, delivery); err != nil && ctx.Err() == nil {
-		r.logger.Warn("a webhook delivery was not committed, and may be repeated", "error", err)
+		progress := &delivery{receiver: r, queue: queue, finished: map[uint64]bool{}}
+		group.Go(func() { progress.run(ctx) })
 	}
 }
 
 // postEvents returns errors without the URL, which may be a credential.
-func (r *receiver) postEvents(ctx context.Context, events []Event) error {
-	body, err := json.Marshal(Batch{Version: formatVersion, Events: events})
+func (r *receiver) postEvents(ctx context.Context, events []queuedEvent) error {
+	batch := Batch{Version: formatVersion}
+	for _, event := range events {
+		batch.Events = append(batch.Events, event.Event)
+	}
+	body, err := json.Marshal(batch)
 	if err != nil {
 		return err
 	}
