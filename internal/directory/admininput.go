@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -70,13 +71,34 @@ func (c changeInput) checkRequest(request *http.Request) error {
 
 // decodeAdminBody decodes a body that is one JSON value, whose keys value defines.
 func decodeAdminBody(request *http.Request, value any) error {
-	decoder := json.NewDecoder(http.MaxBytesReader(nil, request.Body, maxAdminBodyBytes))
+	var body bytes.Buffer
+	decoder := json.NewDecoder(io.TeeReader(http.MaxBytesReader(nil, request.Body, maxAdminBodyBytes), &body))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(value); err != nil {
 		return fmt.Errorf("%w: %w", state.ErrInvalid, err)
 	}
 	if _, err := decoder.Token(); err != io.EOF {
 		return fmt.Errorf("%w: the body must be one JSON value of at most %d bytes", state.ErrInvalid, maxAdminBodyBytes)
+	}
+	return checkDistinctKeys(&body)
+}
+
+// checkDistinctKeys refuses a JSON object that repeats a key. encoding/json would use the last, and ignores case.
+func checkDistinctKeys(body io.Reader) error {
+	decoder, isUsed := json.NewDecoder(body), map[string]bool{}
+	if opening, _ := decoder.Token(); opening != json.Delim('{') {
+		return nil
+	}
+	for decoder.More() {
+		token, _ := decoder.Token() // Decode fails after an error
+		key := strings.ToLower(fmt.Sprint(token))
+		if isUsed[key] {
+			return fmt.Errorf("%w: the body has the key %.40q twice", state.ErrInvalid, key)
+		}
+		isUsed[key] = true
+		if err := decoder.Decode(new(json.RawMessage)); err != nil {
+			return fmt.Errorf("%w: %w", state.ErrInvalid, err)
+		}
 	}
 	return nil
 }

@@ -25,6 +25,7 @@ func TestChangeWithUndefinedInputHasNoEffect(t *testing.T) {
 		`POST /v1/trust/withdrawals?dry_run=true {"node":"c0","force":true}`,
 		`PUT /v1/shards?dry_run=true {"target_count":2}`,
 		strings.Replace(saleAddition, "sales", "sales?dry_run=true", 1),
+		strings.Replace(saleAddition, `"id":`, `"ID":"other","id":`, 1),
 		"DELETE /v1/sales/s?stream=other",
 	} {
 		cluster.requireAnswer(http.StatusBadRequest, "", text)
@@ -74,6 +75,10 @@ func TestSaleIsReplacedOnlyByItsID(t *testing.T) {
 	sales[0].ExpectedViewers = 3
 	replacement, err := cluster.admin.AddSale(t.Context(), sales[0])
 	requireNoError(t, err)
+	sales[0].ExpectedViewers = 4
+	if _, err := cluster.admin.AddSale(t.Context(), sales[0]); err == nil {
+		t.Error("a sale with a stale digest has replaced its successor")
+	}
 	removal := "DELETE /v1/sales/" + replacement.ID + "?if_digest="
 	cluster.requireAnswer(http.StatusConflict, "", removal+sales[0].Digest)
 	cluster.requireAnswer(http.StatusOK, "", removal+replacement.Digest)

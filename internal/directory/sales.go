@@ -33,7 +33,14 @@ func (t *term) serveSaleAddition(request *http.Request) (any, error) {
 	}
 	findConflict := func() error {
 		existing, found := t.state.Sales[sale.ID]
-		if body.ID != "" || !found || hashSale(existing) == hashSale(sale) {
+		digest := hashSale(existing)
+		switch {
+		case !found || digest == hashSale(sale):
+			return nil
+		case body.Digest != "" && body.Digest != digest:
+			return fmt.Errorf("%w: the sale's digest is now %s, but digest is %.40q; nothing was changed",
+				state.ErrConflict, digest, body.Digest)
+		case body.ID != "":
 			return nil
 		}
 		return fmt.Errorf("%w: sale %s already opens then, for %d viewers; remove it, or give its id to replace it",

@@ -245,7 +245,7 @@ type Sale struct {
 	ExpectedViewers int       `json:"expected_viewers"`
 	// Bitrates are the expected peak bit/s of the stream's renditions. They are needed if it goes live only as the sale opens.
 	Bitrates []uint64 `json:"bitrates,omitempty"`
-	// Digest, in a response, changes with any of the fields above.
+	// Digest changes with any of the fields above. A request that has one replaces only the sale that has it.
 	Digest string `json:"digest,omitempty"`
 	// Warning, in a response, says why the cluster may not carry the sale.
 	Warning string `json:"warning,omitempty"`
