@@ -50,6 +50,9 @@ func useIssuedKeys(t *testing.T) func(*cluster.Options) {
 			kind, _, _ := strings.Cut(node.ID, "-")
 			node.KeyDirectory = strings.TrimSpace(requireSuccess(t, "issue-keys", options.KeyDirectory, kind, node.ID))
 			node.Relay.RequirePlaybackToken = true
+			if node.ID == "edge-1-3" { // with one region, a session's last holder would be a central relay
+				node.Relay.Region = "remote"
+			}
 		}
 	}
 }

@@ -41,8 +41,9 @@ def check_failover(cluster: Cluster) -> tuple[bool, str]:
     ids_by_resume_port = {}
     for node_id in ("edge-1", "edge-2", "edge-3", "edge-4"):
         address = cluster.allocate_address()
+        region = "remote" if node_id == "edge-4" else "local"  # with one region, the last holder would be central
         settings = (
-            f"egress_mbps: 50\nrelay: {{tier: edge, region: local, public_url: 'https://{address}', public_listen: '{address}', "
+            f"egress_mbps: 50\nrelay: {{tier: edge, region: {region}, public_url: 'https://{address}', public_listen: '{address}', "
             f"tls: {{certificate_file: {certificate_path}, key_file: {key_path}}}}}"
         )
         cluster.add_node(node_id, "relay", settings, url=f"https://{address}", tier="edge")
