@@ -18,3 +18,30 @@ One score for each relay, as in Envoy's outlier detection: a level that rises wi
 | A pause counts from 750 ms, and not on a relay without clients | Clients fail over from about then. Processes that start together on a busy host are often later than the 400 ms that make a relay unsteady | |
 | Failovers need the relay's own departures too | A ticket names its relay by 12 bits, so 18% of 800 relays share a name with another | |
 | A refusal of one subscription (`route.avoidUntil`) stays outside the score | It concerns one stream, and comes from a parent that is full or fenced, not faulty | |
+
+## The score alone made it worse
+
+The first version only kept newcomers and fallbacks from penalized relays. It missed 8,863 segments on real processes (seed 504, 6 cores), six times the release.
+The wrong guess was that refilling is the whole cause. The refilled edges had also been the cluster's reserve: without them their viewers filled the central relays.
+Those had no capacity left for the subscribers of the two stalling parents, so they queued, the edges took that for a full site link, and their routes stayed at the silent parents.
+
+Each row adds to the one above. Real runs are single ones of seed 504 on 8 cores, from the third row on of a copy that ends at 62 s. The deterministic simulator ran that copy, or one of 70 s, on 3 to 7 seeds;
+its CPU limits do not bind. Other changes landed in between, and are named where they count. Targets such as `most_subscribers` differ from run to run, so a row is an indication and no exact gain.
+
+| Change | Real: misses, forced downgrades | Deterministic: misses on each seed |
+| --- | --- | --- |
+| The score, and stand-ins for silent holders | 8,863, 0 (without stand-ins) | 14, 53, 81, 1,246 |
+| A relay that has lost CPU takes no resumes; one that only pauses takes them ahead of the central tier; two feeds; lowered resumes in a large loss | 25, 128 | 0, 16, 34, 299 |
+| Penalties count towards a large loss. A handoff while a parent is silent lowers nobody. Stand-ins also when one holder is silent and the other refuses | 7, 0 | 0, 5, 36, 277 |
+| Central relays hand off viewers while a parent has a penalty; each group keeps a healthy holder | 5, 2 | 4, 14, 45, 108, 254 |
+| Hot streams always leave a penalized parent; a route leaves one at its next silence; second feeds yield. From here the simulator's small links have the 50 ms of extra queue that its seeds use | 1, 0 (seed 1) | 0, 0, 0, 1, 2 |
+| No viewer is sent to a central relay while a pausing edge has capacity | 0, 0 on seeds 504 and 1; 16, 0 on seed 2 (full length) | 0, 0, 0, 0, 1 |
+
+What was left after that:
+
+- **A second stall before a viewer has caught up.** It resumed 1.5 s into one pause, at a relay that paused within the next 200 ms, and a second timeout of 1.5 s is beyond its deadline.
+  A shorter timeout alone would also fire at a relay that is merely full, and multiply the resumes after a lost region. So the relay now promises heartbeats every 350 ms until the first media (`catch_up`).
+- **Three edges lost their CPU at once,** and their handoffs were declined, since every edge with capacity had paused in the last 2.5 s. Such an edge now takes late viewers 0.5 s after its pause.
+- **The backlog of a parent after its pause looked like congestion,** so the next parent that stalled was neither blamed nor left. Parents with a penalty for stalls no longer count as evidence of a shared queue.
+  Leaving out those that had only been late hid real congestion, which `TestOneQueueingParentLosesItsStreamsAndTwoDoNot` showed.
+- **Viewers that lost their own network penalized their edges,** 10 of 16 when half of them did. Such viewers arrive at a relay as fast as they leave it, so arrivals now cancel failovers.

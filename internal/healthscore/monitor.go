@@ -11,6 +11,8 @@ const (
 	// A tick that is disturbingDelay late makes the relay unsteady. After faultDelay its clients begin to fail over.
 	disturbingDelay = 400 * time.Millisecond
 	faultDelay      = 750 * time.Millisecond
+	// Within catchUpTime after a pause, the relay has read its sockets and its links.
+	catchUpTime = 500 * time.Millisecond
 
 	// The CPU supply has fallen when it is below minSupplyShare of its recent peak, and the clients have recently needed
 	// over maxUsedShare of what is left. The relay remembers both peaks with the time constant peakDecayTime, so it
@@ -164,6 +166,12 @@ func (m *Monitor) SetHint(hint *topology.HealthHint, isListed bool) {
 // IsSteady is Score.IsSteady. A pause counts before the Observe that follows it.
 func (m *Monitor) IsSteady(now time.Time) bool {
 	return m.getTickDelay(now) <= disturbingDelay && m.score.IsSteady(now)
+}
+
+// IsBetweenPauses reports whether the relay has a penalty for pauses alone, and has caught up since the latest.
+func (m *Monitor) IsBetweenPauses(now time.Time) bool {
+	hasCaughtUp := m.getTickDelay(now) <= disturbingDelay && now.Sub(m.score.GetDisturbanceTime()) >= catchUpTime
+	return m.score.IsPenalized(now) && m.MayExceedFactor() && hasCaughtUp
 }
 
 // GetFactor returns the share of its capacity that the relay offers, as of the latest Observe.

@@ -138,8 +138,9 @@ func (c *Controller) isHealthyEnough(now time.Time, client *Client) bool {
 	isWithinFactor := monitor.GetFactor() == 1 || c.ledger.ScaleFree(c.getFree(ledger.PriorityDrain)) > 0
 	switch {
 	case !client.isUnserved():
+		// A pause only moves a viewer once more, while an overloaded relay costs it segments.
 		isLate := client.Handoff == wire.HandoffOverload
-		return (isWithinFactor || isLate && monitor.MayExceedFactor()) && monitor.IsSteady(now)
+		return isWithinFactor && monitor.IsSteady(now) || isLate && monitor.IsBetweenPauses(now)
 	case isWithinFactor, monitor.MayExceedFactor(), c.isLastHop(*client), client.Previous == c.GetTag():
 		return true
 	}

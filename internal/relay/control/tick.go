@@ -48,6 +48,7 @@ func (c *Core) Tick(now time.Time, observed *Observations) ledger.Estimates {
 		c.ReportNow()
 	}
 
+	c.Upstream.SetAvoidedIDs(*c.Admission.GetAvoidedIDs())
 	c.Admission.SetSilentPeers(c.Upstream.ListUnhealthySources())
 	isLeaving := isDraining || c.state == topology.StateSealed
 	if c.Admission.HasCapacityForUpgrades() {

@@ -17,13 +17,37 @@ func (r *Router) blameLateParents(now time.Time) {
 	}
 	for _, source := range r.sources {
 		if !source.isOrigin() && source.lag >= link.StalenessLimit {
+			source.hasStalled = !source.isHeard() || source.hasStalled && source.isPenalized(now)
 			source.score.RecordFault(now)
 		}
 	}
 }
 
 func (s *Source) isPenalized(now time.Time) bool {
-	return s.score.GetRemainingShare(now) > maxRemainingShare
+	return s.isAvoided || s.score.GetRemainingShare(now) > maxRemainingShare
+}
+
+// SetAvoidedIDs names the relays that have a penalty by their own scores. ids must not be modified afterwards.
+func (r *Router) SetAvoidedIDs(ids map[string]bool) {
+	r.queueEvent(func(time.Time) {
+		for _, source := range r.sources {
+			source.isAvoided = ids[source.Node.ID]
+		}
+	})
+}
+
+// removeStalling leaves a minority of parents with a penalty for stalls out of sources. Their backlog after each stall
+// would look like a queue on the shared link, and keep routes at the next parent that stalls.
+func removeStalling(sources []*Source, now time.Time) []*Source {
+	isStalling := func(source *Source) bool { return source.isAvoided || source.hasStalled && source.isPenalized(now) }
+	if !slices.ContainsFunc(sources, isStalling) {
+		return sources
+	}
+	others := slices.DeleteFunc(slices.Clone(sources), isStalling)
+	if 2*len(others) <= len(sources) || len(others) <= minQueueingCount {
+		return sources
+	}
+	return others
 }
 
 // deferPenalizedCandidates moves the parents that have a penalty, and that current does not use, to the end.
