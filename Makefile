@@ -71,7 +71,7 @@ test-video: ## Test real encoders, players and the dashboard; needs ffmpeg, OBS,
 test-restart: ## Restart every node twice under load, while rotating the keys
 	go test -v -count 1 -tags slow -run RollingRestart ./test/operations
 
-test-upgrade: ## Roll a loaded cluster from each of the last two releases to this tree by the changelog's steps; needs ffmpeg
+test-upgrade: ## Roll a loaded cluster from the last release to this tree by the changelog's steps; needs ffmpeg
 	go test -v -count 1 -timeout 15m -tags slow -run TestUpgrade ./test/audit -seed $(SEED)
 
 test-growth: ## Add a shard under load, and kill a hall

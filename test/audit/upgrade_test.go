@@ -6,27 +6,23 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
-	"time"
 )
 
-// TestUpgrade follows CHANGELOG.md's steps from 5e76e0c, whose nodes share their keys.
-func TestUpgrade(t *testing.T) { checkUpgrade(t, "5e76e0c", true) }
+// previousRelease is the only one from which an upgrade rolls.
+const previousRelease = "0001eadc"
 
-func TestUpgradeFromThirdRelease(t *testing.T) { checkUpgrade(t, "547cd82", false) }
-
-// checkUpgrade rolls a cluster of commit to this tree under the audit's load. One node is down at a time, so every check applies.
-func checkUpgrade(t *testing.T, commit string, hasSharedKeys bool) {
+// TestUpgrade rolls a cluster to this tree under the audit's load. One node is down at a time, so every check applies.
+func TestUpgrade(t *testing.T) {
 	checks := maps.Clone(safetyChecks)
 	maps.Copy(checks, singleFaultChecks)
 	checks["coverage"] = checkUpgradeCoverage
-	release, executable := buildRelease(t, commit), buildExecutable(t)
-	runAudit(t, release, checks, func(w *workload) { w.upgradeCluster(executable, hasSharedKeys) })
+	release, executable := buildRelease(t, previousRelease), buildExecutable(t)
+	runAudit(t, release, checks, func(w *workload) { w.upgradeCluster(executable) })
 }
 
 func checkUpgradeCoverage(history []event, report reportFunc) {
@@ -49,57 +45,27 @@ func buildRelease(t *testing.T, commit string) string {
 	return filepath.Join(directory, "vokalo")
 }
 
-func (w *workload) upgradeCluster(executable string, hasSharedKeys bool) {
+func (w *workload) upgradeCluster(executable string) {
 	encoder := w.startEncoder(w.centrals[0], w.centrals[1])
 	replayToken := w.signToken("replay", "*")
-	runNewCommand := func(arguments ...string) string {
-		command := exec.Command(executable, arguments...)
-		command.Env = append(os.Environ(), "VOKALO_KEYS="+w.keyDirectory, "VOKALO_ADMIN="+w.replicas[0].publicURL)
-		output, err := command.CombinedOutput()
-		if err != nil {
-			w.requireNoError(fmt.Errorf("vokalo %v: %w: %s", arguments, err, output))
-		}
-		return strings.TrimSpace(string(output))
-	}
 
 	// The encoder's relay comes after the one to which it reconnects.
 	centrals := append(slices.Clone(w.centrals[1:]), w.centrals[0])
 	for _, n := range slices.Concat(w.replicas, w.origins, w.edges[:3], centrals, w.edges[3:]) {
-		issuedDirectory := ""
-		if kind, _, _ := strings.Cut(n.id, "-"); hasSharedKeys {
-			issuedDirectory = runNewCommand("issue-keys", w.keyDirectory, kind, n.id)
-		}
-		w.upgradeNode(n, executable, issuedDirectory, n == w.centrals[0])
+		w.upgradeNode(n, executable, n == w.centrals[0])
 		w.probeExistingTokens(n.id, replayToken)
 	}
-	if !hasSharedKeys {
-		encoder.verifyRecording(replayToken)
-		return
-	}
-
-	w.addEvent(event{Kind: kindFault, Detail: "retire the shared certificates"})
-	runNewCommand("trust", "retire-certificates")
-	time.Sleep(6 * time.Second) // every relay signs with the new ticket key by then
-	w.probeExistingTokens("retire-certificates", replayToken)
 	encoder.verifyRecording(replayToken)
-	newToken := runNewCommand("token", "publish", "*")
-	w.addExpectation("a new stream key", w.openBroadcast(w.edges[0], "new-seller", newToken), "200")
-	w.requireNoSharedSecretOnRelays()
 }
 
-// upgradeNode gives n its new binary and any new keys in one restart, and waits until every node is ready.
-func (w *workload) upgradeNode(n *node, executable, issuedDirectory string, hasEncoder bool) {
+// upgradeNode gives n its new binary, and waits until every node is ready.
+func (w *workload) upgradeNode(n *node, executable string, hasEncoder bool) {
 	w.terminateNode(n)
 	w.recordHallState(n, kindHallDown)
 	if n.role == "relay" && !hasEncoder {
 		w.addEvent(event{Kind: kindRemovable, Node: n.id})
 	}
 	n.executable = executable
-	if issuedDirectory != "" {
-		// The copy lies apart from the authority's key, as on a machine of its own.
-		n.keyDirectory = n.dataDirectory + ".keys"
-		w.requireNoError(os.CopyFS(n.keyDirectory, os.DirFS(issuedDirectory)))
-	}
 	w.startNode(n)
 	for _, other := range w.nodes {
 		w.waitUntil(other.id+" is ready after the upgrade of "+n.id, func() bool {
@@ -129,20 +95,4 @@ func (w *workload) openBroadcast(relay *node, stream, token string) string {
 		return status != 0 && status != http.StatusServiceUnavailable
 	})
 	return fmt.Sprint(status)
-}
-
-// requireNoSharedSecretOnRelays searches the relays' keys and disks for the old ticket.key, which is stored in base64.
-func (w *workload) requireNoSharedSecretOnRelays() {
-	file, err := os.ReadFile(filepath.Join(w.keyDirectory, "directory", "ticket.key"))
-	w.requireNoError(err)
-	secret := strings.Split(string(file), "\n")[1]
-	for _, relay := range slices.Concat(w.centrals, w.edges) {
-		paths, err := filepath.Glob(relay.dataDirectory + "*/*")
-		w.requireNoError(err)
-		for _, path := range paths {
-			if data, _ := os.ReadFile(path); strings.Contains(string(data), secret) {
-				w.t.Errorf("%s still has the shared secret", path)
-			}
-		}
-	}
 }

@@ -40,6 +40,8 @@ var releases = []release{
 	{commit: "5e76e0c", hasCheckpoints: true, isRestored: true},
 	{commit: "547cd82", hasCheckpoints: true},
 	{commit: "547cd82", hasCheckpoints: true, isRestored: true},
+	{commit: "0001eadc", hasCheckpoints: true},
+	{commit: "0001eadc", hasCheckpoints: true, isRestored: true},
 }
 
 // storedBroadcast is one entry of `vokalo replay --json`.
