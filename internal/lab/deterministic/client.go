@@ -109,31 +109,3 @@ func (sim *simulation) ConvertWallTime(wallTime time.Time) time.Duration {
 
 // IdentifyRelay implements recording.Environment.
 func (sim *simulation) IdentifyRelay(url string) string { return sim.nodesByName[url].getName() }
-
-// frameBuffer splits a byte stream into frames.
-type frameBuffer struct{ partial []byte }
-
-// visitFrames calls visit for each frame that data completes, header included, until it returns false.
-func (b *frameBuffer) visitFrames(data []byte, visit func(header []byte, frame wire.Frame) bool) {
-	if len(b.partial) > 0 {
-		data = append(b.partial, data...)
-	}
-	for len(data) >= wire.FrameHeaderSize {
-		frameType, size, err := wire.ParseFrameHeader(data)
-		if err != nil {
-			panic(err) // the model corrupts no byte, so the sender is at fault
-		}
-		end := wire.FrameHeaderSize + size
-		if len(data) < end {
-			break
-		}
-		if !visit(data[:wire.FrameHeaderSize], wire.Frame{Type: frameType, Body: data[wire.FrameHeaderSize:end:end]}) {
-			return
-		}
-		data = data[end:]
-	}
-	if len(b.partial) == 0 {
-		data = data[:len(data):len(data)] // the next append must not write into the sender's buffer
-	}
-	b.partial = data
-}
