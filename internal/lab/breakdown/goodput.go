@@ -60,7 +60,7 @@ func (r *run) tabulateGoodputLoss() Table {
 		heldBack += takeUpTo(secondCeiling)
 	}
 	table := Table{
-		Title:   fmt.Sprintf("The demand that the live edges' and cloud relays' links hold, from %g to %g s", fromS, toS),
+		Title:   fmt.Sprintf("The demand that the live edges and cloud relays hold, from %g to %g s", fromS, toS),
 		Columns: []string{"Share", "Of it"},
 	}
 	if ceiling > 0 {

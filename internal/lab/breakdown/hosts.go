@@ -44,7 +44,8 @@ func measureHost(samples []HostSample, fromS, toS float64) (usage hostUsage, isM
 	usage.processes = map[string]ProcessTime{}
 	for kind, end := range last.Processes {
 		start := first.Processes[kind]
-		usage.processes[kind] = ProcessTime{(end.RunningS - start.RunningS) / seconds, (end.WaitingS - start.WaitingS) / seconds}
+		runningS, waitingS := end.RunningS-start.RunningS, end.WaitingS-start.WaitingS
+		usage.processes[kind] = ProcessTime{runningS / seconds, waitingS / seconds}
 	}
 	return usage, true
 }
@@ -97,7 +98,8 @@ func (r *run) tabulateHosts() Table {
 	table := Table{
 		Title: fmt.Sprintf("The hosts' time from %d to %d s", r.sale.openingS, r.sale.fallS),
 		Columns: []string{
-			"Hosts with", "Count", "Computing", "Kernel", "Waiting for disk", "Stolen", "Idle", "Disk busy", "A quarter stolen for 10 s",
+			"Hosts with", "Count", "Computing", "Kernel", "Waiting for disk", "Stolen", "Idle", "Disk busy",
+			"A quarter stolen for 10 s",
 		},
 	}
 	for _, name := range slices.Sorted(maps.Keys(groups)) {
@@ -128,10 +130,13 @@ func (r *run) tabulateProcesses() Table {
 			totals[kind] = ProcessTime{totals[kind].RunningS + cores.RunningS, totals[kind].WaitingS + cores.WaitingS}
 		}
 	}
-	table := Table{Title: "The processes' time then, in cores", Columns: []string{"Processes", "Running", "Waiting for a core"}}
+	table := Table{
+		Title:   "The processes' time then, in cores",
+		Columns: []string{"Processes", "Running", "Waiting for a core"},
+	}
 	for _, kind := range slices.Sorted(maps.Keys(totals)) {
-		cores := totals[kind]
-		table.Rows = append(table.Rows, []string{kind, fmt.Sprintf("%.2f", cores.RunningS), fmt.Sprintf("%.2f", cores.WaitingS)})
+		running, waiting := fmt.Sprintf("%.2f", totals[kind].RunningS), fmt.Sprintf("%.2f", totals[kind].WaitingS)
+		table.Rows = append(table.Rows, []string{kind, running, waiting})
 	}
 	return table
 }

@@ -12,7 +12,7 @@ import (
 const (
 	// The audience surges or falls while it changes by surgeStepShare of its peak in a second.
 	surgeStepShare = 0.005
-	// A queue or a lowered audience below negligibleShare of the demand counts as none, since some joins are always in flight.
+	// A queue or a lowered audience below negligibleShare of the demand counts as none: joins are always in flight.
 	negligibleShare = 0.02
 	// An ideal autoscaler orders idealOrderDelayS after the opening, and drains a relay in idealDrainS.
 	idealOrderDelayS, idealDrainS = 2, 5
@@ -35,7 +35,8 @@ func findSale(demand []float64) sale {
 	for found.openingS > 1 && demand[found.openingS-1]-demand[found.openingS-2] > minStep {
 		found.openingS--
 	}
-	if offset := slices.IndexFunc(demand[nearPeakS:], func(count float64) bool { return count < 0.8*peak }); offset >= 0 {
+	hasFallen := func(count float64) bool { return count < 0.8*peak }
+	if offset := slices.IndexFunc(demand[nearPeakS:], hasFallen); offset >= 0 {
 		found.fallS = nearPeakS + offset
 		for found.fallS > 1 && demand[found.fallS-2]-demand[found.fallS-1] > minStep {
 			found.fallS--

@@ -48,7 +48,8 @@ func (r *run) describeLargest(group *missGroup) []string {
 	hostIndex, isKnown := r.hostIndexes[largest.Relay]
 	steal, idle := "not measured", "not measured"
 	dueS := float64(largest.Second)
-	if usage, isMeasured := measureHost(r.hostSamples[hostIndex], dueS-verify.DeliveryDeadline.Seconds(), dueS); isKnown && isMeasured {
+	usage, isMeasured := measureHost(r.hostSamples[hostIndex], dueS-verify.DeliveryDeadline.Seconds(), dueS)
+	if isKnown && isMeasured {
 		steal, idle = formatPercent(usage.Steal), formatPercent(usage.Idle)
 	}
 	return []string{fmt.Sprintf("%d at %s, %d s", largest.Count, largest.Relay, largest.Second), steal, idle}
@@ -68,7 +69,8 @@ func (r *run) tabulateMisses(column string, groups []*missGroup) Table {
 
 func (r *run) tabulateMissesBySecond() Table {
 	const bucketS = 5
-	groups := r.groupMisses(func(entry verify.Interruption) string { return fmt.Sprint(entry.Second / bucketS * bucketS) })
+	getBucket := func(entry verify.Interruption) string { return fmt.Sprint(entry.Second / bucketS * bucketS) }
+	groups := r.groupMisses(getBucket)
 	slices.SortFunc(groups, func(a, b *missGroup) int { return cmp.Compare(a.firstS, b.firstS) })
 	return r.tabulateMisses("5 s", groups)
 }

@@ -104,7 +104,8 @@ func (r *run) explainPassage(p passage) string {
 		}
 	}
 	if usage, isMeasured := measureHost(r.hostSamples[r.hostIndexes[p.node]], p.fromS, p.toS); isMeasured {
-		parts = append(parts, fmt.Sprintf("its host was %s idle and %s stolen", formatPercent(usage.Idle), formatPercent(usage.Steal)))
+		idle, steal := formatPercent(usage.Idle), formatPercent(usage.Steal)
+		parts = append(parts, fmt.Sprintf("its host was %s idle and %s stolen", idle, steal))
 	}
 	return strings.Join(parts, "; ")
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/lab/scenario"
 )
 
-// A scenario is scaled down to these limits. The time grows linearly with the clients and quadratically with the relays.
+// A scenario is scaled down to these limits. The time is linear in the clients, and quadratic in the relays.
 const (
 	maxSimulatedEdges = 36
 	// maxClientWorkS bounds estimateClientWork, unless that leaves an edge fewer than minViewersPerEdge at the peak.

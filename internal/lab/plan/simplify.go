@@ -11,10 +11,10 @@ const minByteDivisor = 8
 // defaultChunkMs is what the ledger assumes of a broadcaster.
 const defaultChunkMs = 250
 
-// simplifyTraffic returns a copy of s that is cheaper to simulate for each viewer: it has fewer bytes, whole segments in
-// place of parts, and no HTTP/2. The links of edges and cloud relays are adjusted to admit as many viewers as before.
+// simplifyTraffic returns a copy of s that is cheaper to simulate for each viewer: it has fewer bytes, no parts and no
+// HTTP/2. The links of edges and cloud relays are adjusted to admit as many viewers as before.
 //
-// Fewer clients alone cannot make such a scenario quick, because the streams' copies in the tree do not shrink with them.
+// Fewer clients alone cannot make such a scenario quick, because the streams' copies do not shrink with them.
 func simplifyTraffic(s *scenario.Scenario) *scenario.Scenario {
 	simple, players := *s, s.Viewers.Players
 	simple.ByteDivisor = max(s.ByteDivisor, minByteDivisor)

@@ -31,5 +31,6 @@ func estimateClientWork(s *scenario.Scenario) float64 {
 	}
 	viewerCostS := messageCount*messageCostS + viewerBytes*byteCostS
 	broadcasterCostS := chunkCount*chunkCostS + broadcasterBytes*ingestByteCostS
-	return s.IntegrateViewers(0, s.DurationS)*viewerCostS + s.Broadcasters.Count.Integrate(0, s.DurationS)*broadcasterCostS
+	viewerS, broadcasterS := s.IntegrateViewers(0, s.DurationS), s.Broadcasters.Count.Integrate(0, s.DurationS)
+	return viewerS*viewerCostS + broadcasterS*broadcasterCostS
 }

@@ -60,7 +60,9 @@ func isPartitionOf(fault *scenario.Fault, tier scenario.Tier) bool {
 }
 
 // findKnownIssues returns the names of the known issues that together explain all of failures, or "" if they do not.
-func findKnownIssues(s *scenario.Scenario, loads deterministic.SharedLoads, verdict *verify.Report, failures []string) string {
+func findKnownIssues(
+	s *scenario.Scenario, loads deterministic.SharedLoads, verdict *verify.Report, failures []string,
+) string {
 	missCount := verdict.Violations[verify.MissedSegment]
 	hasOnlyMisses := slices.Equal(failures, []string{fmt.Sprintf("%s: %d", verify.MissedSegment, missCount)})
 	if !hasOnlyMisses || missCount > maxKnownMissCount {
@@ -83,8 +85,7 @@ func findKnownIssues(s *scenario.Scenario, loads deterministic.SharedLoads, verd
 func (k *signature) explainsMiss(
 	s *scenario.Scenario, loads deterministic.SharedLoads, marks []verify.FaultMark, miss verify.Example,
 ) bool {
-	isNamed := slices.ContainsFunc(s.Channels, func(channel scenario.Channel) bool { return channel.Name == miss.Stream })
-	if k.isLongTailOnly && isNamed {
+	if k.isLongTailOnly && s.FindChannel(miss.Stream) >= 0 {
 		return false
 	}
 	return slices.ContainsFunc(marks, func(mark verify.FaultMark) bool {

@@ -44,7 +44,9 @@ func Run(ctx context.Context, seed int64, options deterministic.Options) (failur
 }
 
 // judgeSeed runs seed, and matches its failures against the known issues.
-func judgeSeed(ctx context.Context, seed int64, options deterministic.Options) (jobResult, *deterministic.Result, error) {
+func judgeSeed(
+	ctx context.Context, seed int64, options deterministic.Options,
+) (jobResult, *deterministic.Result, error) {
 	failures, result, err := Run(ctx, seed, options)
 	outcome := jobResult{Failures: failures}
 	if result != nil && len(failures) > 0 {
