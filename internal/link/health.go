@@ -33,6 +33,11 @@ const (
 	_ // set by the previous release
 	// ConditionPaced: since the previous heartbeat, this link has mostly waited for the sender's own rate limit.
 	ConditionPaced
+	_ // set by the previous release
+	// ConditionSiteLimited: the copies are near their limit on the site's link, so each new one needs a reservation.
+	ConditionSiteLimited
+	// ConditionSiteShort: they exceed it and keep the link saturated, so the least watched must end.
+	ConditionSiteShort
 )
 
 // Heartbeat is what one end of a link reports about itself.

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -20,9 +21,10 @@ const (
 // backlog implements link.Backlog. It holds the media that one link has no room for, so that heartbeats and answers go
 // first, streams go by audience and deadline, and nothing is sent that is too late or no longer subscribed to.
 type backlog struct {
-	link Link
-	now  func() time.Time
-	rate atomic.Int64 // of the link's subscriptions
+	link     Link
+	now      func() time.Time
+	sentSize *atomic.Int64 // if set, it counts the wire bytes of the deliveries
+	rate     atomic.Int64  // of the link's subscriptions
 
 	mutex      sync.Mutex // taken after a stream's mutex
 	flows      flowHeap   // those that have frames
@@ -160,6 +162,9 @@ func (b *backlog) writeDeliveryLocked(f *flow, frame outgoing, isUrgent bool, no
 	delivery := wire.NewDelivery(f.id, now.Sub(frame.entry.EndedAt), &frame.entry.Prefix, frame.firstPart)
 	b.prefix = delivery.AppendPrefix(b.prefix[:0])
 	b.pacer.credit -= float64(len(delivery.Segment.Payload))
+	if b.sentSize != nil {
+		b.sentSize.Add(int64(budget.GetWireSize(len(b.prefix) + len(delivery.Segment.Payload))))
+	}
 	if isUrgent {
 		b.link.SendWithPayload(b.prefix, delivery.Segment.Payload)
 	} else {

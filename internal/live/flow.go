@@ -24,6 +24,9 @@ func CompareRanks(a, b Rank) int {
 	return cmp.Or(cmp.Compare(b.Audience, a.Audience), cmp.Compare(a.Rate, b.Rate))
 }
 
+// IsPopular reports whether a subscription for audience viewers is not of the long tail.
+func IsPopular(audience int) bool { return audience >= minPopularAudience }
+
 // computePopularity returns 0 for the long tail, and 1 more for each doubling of audience.
 func computePopularity(audience int) int { return bits.Len(uint(audience / minPopularAudience)) }
 

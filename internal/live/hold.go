@@ -24,8 +24,8 @@ type Claim struct {
 	// HeldRate is held for earlier claims whose requests have yet to come. BurstRate is that of their cached segments,
 	// and of those of the latest requests.
 	HeldRate, BurstRate float64
-	// IsPopular says that the copy would serve many viewers.
-	IsPopular     bool
+	// ViewerCount is the audience that the copy can be expected to serve.
+	ViewerCount   int
 	IsOutsideSite bool
 }
 
@@ -116,8 +116,9 @@ func (p *subscriber) openClaim(request wire.Reserve, now time.Time) Claim {
 	if index := int(request.Rendition); index < len(p.renditions) && !p.requests[index].isActive {
 		claim.Rate = budget.ComputeSubscriptionCost(p.renditions[index].Bitrate, false)
 	}
-	meanAudience := stream.GetRemoteAudience() / len(stream.subscriptions)
-	claim.IsPopular = request.ViewerCount > 0 && max(request.ViewerCount, meanAudience) >= minPopularAudience
+	if request.ViewerCount > 0 {
+		claim.ViewerCount = max(request.ViewerCount, stream.GetRemoteAudience()/len(stream.subscriptions))
+	}
 	p.releaseHolds(1<<request.Rendition, now)
 	claim.HeldRate, claim.BurstRate = p.server.holds.sumHolds(now)
 	return claim

@@ -50,6 +50,9 @@ func (s *Server) Serve(conn *link.Conn) {
 func (s *Server) AddPeer(nodeID string, tier topology.Tier, link Link) *Peer {
 	peer := &Peer{server: s, link: link, nodeID: nodeID, tier: tier, subscribers: map[uint64]*subscriber{}}
 	peer.backlog.link, peer.backlog.now = link, s.table.Now
+	if peer.isOutsideSite() {
+		peer.backlog.sentSize = &s.outsideSentSize
+	}
 	link.SetBacklog(&peer.backlog)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

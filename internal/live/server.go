@@ -46,7 +46,7 @@ type Load struct {
 	Subscriptions int
 	LeasedRate    float64
 	DirectRate    float64 // of pulls that name no slot
-	OutsideRate   float64 // the part of both that goes to relays outside the site
+	OutsideRate   float64 // the part of both that relays outside the site have requested
 	// StreamRate is set only for ServerOptions.Admit: the most that the subscription can add, or 0 if that is not known yet.
 	StreamRate float64
 }
@@ -58,6 +58,7 @@ type Server struct {
 	options ServerOptions
 
 	leasedRate, directRate atomic.Int64
+	outsideSentSize        atomic.Int64
 	outsideRate            atomic.Int64
 	holds                  holdTable
 	maxSendCount           atomic.Int64
@@ -171,6 +172,7 @@ func (s *Server) isLargeIncrease(rate int64) bool {
 func (s *Server) removeLocked(removed *subscriber) {
 	removed.subscription.Close()
 	removed.setRate(0)
+	removed.setOutsideRate(0)
 	removed.releaseHolds(^segment.RenditionSet(0), s.table.Now())
 	removed.peer.backlog.closeFlow(&removed.flow)
 	delete(removed.peer.subscribers, removed.id)

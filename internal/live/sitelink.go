@@ -9,6 +9,14 @@ import (
 // isOutsideSite reports whether a central relay reaches p over the site's link.
 func (p *Peer) isOutsideSite() bool { return p.tier != topology.TierCentral }
 
+func (p *subscriber) setOutsideRate(rate int64) {
+	if p.peer.isOutsideSite() {
+		p.stream.outsideRate.Add(rate - p.outsideRate)
+		p.server.outsideRate.Add(rate - p.outsideRate)
+		p.outsideRate = rate
+	}
+}
+
 // GetOutsideRates returns the promised rate of each stream that has subscribers outside the site.
 func (s *Server) GetOutsideRates() map[string]float64 {
 	s.table.mutex.Lock()
@@ -21,6 +29,9 @@ func (s *Server) GetOutsideRates() map[string]float64 {
 	}
 	return rates
 }
+
+// GetOutsideSentSize returns the total of the wire bytes of media that have been written to relays outside the site.
+func (s *Server) GetOutsideSentSize() float64 { return float64(s.outsideSentSize.Load()) }
 
 // ListQueueShares returns link.PeerState.QueueShare of the subscribers outside the site that are heard, in any order.
 func (s *Server) ListQueueShares() (shares []float64) {

@@ -22,7 +22,8 @@ type subscriber struct {
 	renditions  []segment.Rendition
 	requests    [segment.MaxRenditions]struct{ isActive, hasParts bool }
 	rate        int64
-	hasIncrease bool // see Server.ShedIncreases
+	outsideRate int64 // the requested part of rate, if the peer is outside the site
+	hasIncrease bool  // see Server.ShedIncreases
 	holds       [segment.MaxRenditions]hold
 	awaited     segment.RenditionSet // whose reservation the stream's sources have yet to answer
 }
@@ -63,6 +64,7 @@ func (p *subscriber) updateRate() {
 			rate += budget.ComputeSubscriptionCost(rendition.Bitrate, request.hasParts)
 		}
 	}
+	p.setOutsideRate(int64(rate))
 	if rate == 0 && p.mayUseReserve && len(p.renditions) > 0 {
 		rate = budget.ComputeSubscriptionCost(p.renditions[0].Bitrate, false)
 	}
@@ -78,10 +80,6 @@ func (p *subscriber) setRate(rate int64) {
 		p.markIncrease()
 	}
 	total.Add(rate - p.rate)
-	if p.peer.isOutsideSite() {
-		p.stream.outsideRate.Add(rate - p.rate)
-		p.server.outsideRate.Add(rate - p.rate)
-	}
 	p.peer.backlog.rate.Add(rate - p.rate)
 	p.rate = rate
 }

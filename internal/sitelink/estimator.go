@@ -27,7 +27,7 @@ const (
 
 var (
 	// maxQueueShares are the shares of the time in which the link may queue.
-	maxQueueShares = [purposeCount]float64{0.66, 0.74, 0.8, 0.85}
+	maxQueueShares = [purposeCount]float64{0.6, 0.72, 0.8, 0.85}
 	// maxRateShares are the shares of a known rate that may be reserved.
 	maxRateShares = [purposeCount]float64{0.85, 0.88, 0.93, 0.96}
 )
@@ -45,12 +45,19 @@ const (
 
 	// maxCopyShare of a known rate is open to the copies of the long tail.
 	maxCopyShare = 0.93
+	// Otherwise they may make the link queue for maxCopyQueueShare of the time. That is predicted only from
+	// minCopyQueueShare on: the estimate is too low before, and the copies cannot wait for it to rise.
+	maxCopyQueueShare = 0.85
+	minCopyQueueShare = 0.7
+	// With a smaller step than minCopyBurstShare gives, short sessions would leave faster than copies are granted.
+	minCopyBurstShare = 0.4
 
 	// A QueueShare below quietQueueShare shows spare capacity.
 	quietQueueShare = 0.35
 	// The link is saturated once its QueueShare has been saturatedQueueShare for saturationTime.
 	saturatedQueueShare = 0.95
 	saturationTime      = 500 * time.Millisecond
+	shortageTime        = 2 * time.Second
 	// The ceiling rises with the square of the time without a queue: by 5% in 4 s, and by 100% in doublingTime. That
 	// time doubles, up to maxRelapseCount times, whenever the link is saturated again within relapseFactor of the same
 	// rate. The ceiling is forgotten after maxDoublingCount of them.
@@ -75,12 +82,14 @@ type Budget struct {
 	Estimate float64
 	// ViewerLimits are what the copies leave to the central relays' viewers, by Purpose.
 	ViewerLimits [purposeCount]float64
-	// CopyLimit bounds the copies of the long tail. It is +Inf unless the link is declared or has been saturated.
+	// CopyLimit bounds the copies; see Share.HasCapacityForCopy. It is +Inf while an undeclared link is far from full.
 	CopyLimit float64
 	// IsKnown is false while Estimate is only as high as the present load proves, and would rise with the load.
 	IsKnown bool
 	// IsSaturated says that the link queues all the time.
 	IsSaturated bool
+	// AreCopiesShort says that it has for shortageTime, and that the copies alone exceed their limit.
+	AreCopiesShort bool
 }
 
 // NewUnlimitedBudget returns the budget of a relay whose viewers do not cross the link.
@@ -94,8 +103,8 @@ func NewUnlimitedBudget() Budget {
 
 // pastUse is the load at one Observe.
 type pastUse struct {
-	at                         time.Time
-	rate, burstRate, largeRate float64
+	at                                   time.Time
+	rate, sentRate, burstRate, largeRate float64
 }
 
 // Estimator derives a Budget from the link's load and queue.
@@ -112,7 +121,7 @@ type Estimator struct {
 	// peakQueueShare follows a rise at once. Admitted viewers stay, so one low reading would add load for good.
 	peakQueueShare float64
 	queuedAt       time.Time // since when the QueueShare has been saturatedQueueShare, or zero
-	// saturatedRate is the lowest load of the latest saturation, or 0. quietTime has passed without a queue since.
+	// saturatedRate is what the link delivered in the latest saturation, or 0. quietTime has passed without a queue since.
 	saturatedRate float64
 	quietTime     time.Duration
 	relapseCount  int
@@ -123,7 +132,7 @@ type Estimator struct {
 func (e *Estimator) Observe(now time.Time, use topology.SiteLinkUse, isAfterCut bool) Budget {
 	copyRate := float64(use.CopyRate)
 	past := e.recordUse(now, pastUse{
-		at: now, rate: copyRate + float64(use.ViewerRate),
+		at: now, rate: copyRate + float64(use.ViewerRate), sentRate: float64(use.SentRate),
 		burstRate: float64(use.BurstRate), largeRate: float64(max(use.LargeRate, use.BurstRate)),
 	})
 	queueShare := use.QueueShare
@@ -139,7 +148,7 @@ func (e *Estimator) Observe(now time.Time, use topology.SiteLinkUse, isAfterCut 
 	e.peakQueueShare = max(e.peakQueueShare, queueShare)
 
 	budget := NewUnlimitedBudget()
-	budget.IsSaturated = e.updateCeiling(now, elapsed, past.rate, queueShare)
+	budget.IsSaturated = e.updateCeiling(now, elapsed, past.sentRate, queueShare)
 	if e.DeclaredRate == 0 && use.IsMeasured {
 		e.limitByQueueShare(&budget, past, e.peakQueueShare)
 	}
@@ -148,6 +157,7 @@ func (e *Estimator) Observe(now time.Time, use topology.SiteLinkUse, isAfterCut 
 			budget.limitByRate(knownRate)
 		}
 	}
+	budget.AreCopiesShort = budget.IsSaturated && now.Sub(e.queuedAt) >= shortageTime && copyRate > budget.CopyLimit
 	for purpose, limit := range budget.ViewerLimits {
 		budget.ViewerLimits[purpose] = max(limit-copyRate, 0)
 	}
@@ -161,13 +171,14 @@ func (e *Estimator) recordUse(now time.Time, latest pastUse) (mean pastUse) {
 	count := max(slices.IndexFunc(e.history, func(old pastUse) bool { return now.Sub(old.at) < minEvidenceAge }), 1)
 	for _, old := range e.history[:count] {
 		mean.rate += old.rate / float64(count)
+		mean.sentRate += old.sentRate / float64(count)
 		mean.largeRate += old.largeRate / float64(count)
 		mean.burstRate += old.burstRate / float64(count)
 	}
 	return mean
 }
 
-// updateCeiling reports whether the link is saturated at rate.
+// updateCeiling reports whether the link is saturated, and then takes the rate that it delivers for its own.
 func (e *Estimator) updateCeiling(now time.Time, elapsed time.Duration, rate, queueShare float64) (isSaturated bool) {
 	if queueShare < saturatedQueueShare {
 		e.queuedAt = time.Time{}
@@ -178,7 +189,7 @@ func (e *Estimator) updateCeiling(now time.Time, elapsed time.Duration, rate, qu
 	switch {
 	case isSaturated:
 		e.recordSaturation(rate)
-	case queueShare < maxQueueShares[PurposeNewcomer]:
+	case queueShare < maxQueueShares[PurposeLastResort]:
 		if e.quietTime += elapsed; e.countDoublingTimes() >= maxDoublingCount {
 			e.saturatedRate = 0
 		}
@@ -189,7 +200,6 @@ func (e *Estimator) updateCeiling(now time.Time, elapsed time.Duration, rate, qu
 func (e *Estimator) recordSaturation(rate float64) {
 	switch isSameRate := max(rate, e.saturatedRate) < relapseFactor*min(rate, e.saturatedRate); {
 	case e.saturatedRate > 0 && e.quietTime == 0: // the same saturation
-		rate = min(rate, e.saturatedRate)
 	case isSameRate:
 		e.relapseCount = min(e.relapseCount+1, maxRelapseCount)
 	default:
@@ -219,6 +229,10 @@ func (e *Estimator) limitByQueueShare(budget *Budget, past pastUse, queueShare f
 	budget.Estimate, budget.IsKnown = otherRate+capacity, queueShare >= quietQueueShare
 	for purpose, share := range maxQueueShares {
 		budget.ViewerLimits[purpose] = otherRate + share*capacity
+	}
+	if queueShare >= minCopyQueueShare {
+		copyBurstRate := max(burstRate, minCopyBurstShare*past.rate)
+		budget.CopyLimit = past.rate + copyBurstRate*(maxCopyQueueShare/queueShare-1)
 	}
 	if budget.IsKnown {
 		return

@@ -67,6 +67,7 @@ func (s *testSite) run(duration time.Duration, demand float64) {
 		s.queueShares = append(s.queueShares, queueShare)
 		s.budget = s.Observe(s.now, topology.SiteLinkUse{
 			CopyRate: int64(s.copyRate), ViewerRate: int64(s.viewerRate), BurstRate: int64(s.getBurstRate()),
+			SentRate:   int64(min(s.copyRate+s.viewerRate, s.linkRate)),
 			QueueShare: s.getReportedQueueShare(), IsMeasured: true,
 		}, s.isAfterCut)
 		limits := &s.budget.ViewerLimits

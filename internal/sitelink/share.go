@@ -12,12 +12,22 @@ const (
 	// After maxHintAge a relay goes by its own measurements.
 	maxHintAge = 1500 * time.Millisecond
 	// backlogTime is how long after a cut the link may be sending its backlog.
-	backlogTime = 12 * time.Second
+	backlogTime   = 12 * time.Second
+	minRateWindow = 900 * time.Millisecond
+	// Above its limit a copy needs twice the viewers for each further audienceStepShare.
+	audienceStepShare = 0.025
+	// From limitedCopyShare of their limit, the copies of admitted viewers need reservations too.
+	limitedCopyShare = 0.75
 	// One segment of a stream with largeStreamShare of the site's use occupies a full link for a measurable time.
 	largeStreamShare = 0.02
 	// minPacingFactor times their reserved rate lets the viewers above a relay's share catch up.
 	minPacingFactor = 1.1
 )
+
+type sentSize struct {
+	at   time.Time
+	size float64
+}
 
 // Share is one central relay's part of the budget.
 type Share struct {
@@ -25,9 +35,10 @@ type Share struct {
 	// Weight is the relay's fraction of the central relays' links.
 	Weight float64
 
-	budget Budget
-	own    topology.SiteLinkUse
-	cutAt  time.Time
+	budget    Budget
+	own       topology.SiteLinkUse
+	sentSizes []sentSize // oldest first
+	cutAt     time.Time
 
 	hint      topology.SiteLinkHint
 	hintAt    time.Time
@@ -51,6 +62,8 @@ type Evidence struct {
 	CopyRates, ViewerRates map[string]float64 // by stream
 	// QueueShares has the share of the time in which each subscriber outside the site has seen a queue.
 	QueueShares []float64
+	// SentSize is the total of the wire bytes written for both.
+	SentSize float64
 	// IsCut says that most of the subscribers are silent.
 	IsCut bool
 }
@@ -61,7 +74,18 @@ func (s *Share) Observe(now time.Time, evidence *Evidence) {
 		s.cutAt = now
 	}
 	s.own = s.sumEvidence(evidence)
+	s.own.SentRate = s.measureSentRate(now, evidence.SentSize)
 	s.budget = s.Estimator.Observe(now, s.estimateSiteUse(now), now.Sub(s.cutAt) < backlogTime)
+}
+
+// measureSentRate returns the mean of about one segment's duration, since the writes come in bursts.
+func (s *Share) measureSentRate(now time.Time, size float64) int64 {
+	s.sentSizes = append(s.sentSizes, sentSize{now, size})
+	for len(s.sentSizes) > 2 && now.Sub(s.sentSizes[1].at) >= minRateWindow {
+		s.sentSizes = s.sentSizes[1:]
+	}
+	oldest := s.sentSizes[0]
+	return int64((size - oldest.size) / max(now.Sub(oldest.at), minRateWindow).Seconds())
 }
 
 // sumEvidence adds integers, so that the order of a map does not decide the result.
@@ -102,6 +126,7 @@ func (s *Share) estimateSiteUse(now time.Time) topology.SiteLinkUse {
 	addedBurstRate := int64(float64(s.own.BurstRate-s.ownAtHint.BurstRate) / s.Weight)
 	use.ViewerRate = max(use.ViewerRate+addedRate, s.own.ViewerRate)
 	use.BurstRate = max(use.BurstRate+min(addedBurstRate, addedRate), s.own.BurstRate)
+	use.SentRate = max(use.SentRate+int64(float64(s.own.SentRate-s.ownAtHint.SentRate)/s.Weight), s.own.SentRate)
 	use.LargeRate = min(use.LargeRate, use.CopyRate+use.ViewerRate)
 	if s.own.IsMeasured {
 		use.QueueShare, use.IsMeasured = s.own.QueueShare, true
@@ -120,11 +145,18 @@ func (s *Share) GetViewerLimit(purpose Purpose) float64 {
 	return s.Weight * s.budget.ViewerLimits[purpose]
 }
 
-// HasCapacityForCopy reports whether this relay, whose copies take copyRate, may add one for the long tail. Copies are
-// uneven, so the relays share what is free, and not the limit.
-func (s *Share) HasCapacityForCopy(copyRate float64) bool {
+// HasCapacityForCopy reports whether this relay, whose copies take copyRate, may add one for viewerCount viewers. Copies
+// are uneven, so the relays share what is free, and not the limit. A crowd's copy may exceed it, and the least watched
+// ones then yield.
+func (s *Share) HasCapacityForCopy(copyRate float64, viewerCount int) bool {
+	limit := s.budget.CopyLimit * (1 + audienceStepShare*math.Log2(float64(max(viewerCount, 1))))
 	addedRate := copyRate - float64(s.ownAtHint.CopyRate)
-	return addedRate < s.Weight*(s.budget.CopyLimit-float64(s.hint.CopyRate))
+	return addedRate < s.Weight*(limit-float64(s.hint.CopyRate))
+}
+
+// AreCopiesLimited reports whether the copies are near their limit.
+func (s *Share) AreCopiesLimited() bool {
+	return float64(max(s.hint.CopyRate, s.own.CopyRate)) >= limitedCopyShare*s.budget.CopyLimit
 }
 
 // GetPacingRate returns the rate at which this relay may write to its viewers. It is +Inf unless the link's rate is

@@ -28,7 +28,7 @@ func TestSumReportsCountsARelayOfThePreviousRelease(t *testing.T) {
 		newReport("sale", 50, 0.3), newReport("other", 80, 1), newReport("sale", 40, 0.2), {ParentRate: 7, ViewerRate: 3},
 	})
 	expected := topology.SiteLinkHint{RelayCount: 4, SiteLinkUse: topology.SiteLinkUse{
-		CopyRate: 307, ViewerRate: 33, BurstStream: "sale", BurstRate: 90, QueueShare: 0.3, IsMeasured: true,
+		CopyRate: 307, SentRate: 10, ViewerRate: 33, BurstStream: "sale", BurstRate: 90, QueueShare: 0.3, IsMeasured: true,
 	}}
 	if hint != expected {
 		t.Errorf("hint = %+v, expected %+v", hint, expected)
@@ -39,7 +39,7 @@ func TestShareOutlastsTheDirectoryAndStillFollowsTheLink(t *testing.T) {
 	share, now := NewShare(Config{RelayRate: relayRate}), time.Unix(1000, 0)
 	share.Weight = 0.25
 	hint := topology.SiteLinkHint{RelayCount: 4, SiteLinkUse: topology.SiteLinkUse{
-		CopyRate: 1000, ViewerRate: 400, BurstRate: 600, QueueShare: 0.5, IsMeasured: true,
+		CopyRate: 1000, ViewerRate: 400, SentRate: 1400, BurstRate: 600, QueueShare: 0.5, IsMeasured: true,
 	}}
 	run := func(duration time.Duration, hint topology.SiteLinkHint, queueShare float64) float64 {
 		for end := now.Add(duration); now.Before(end); now = now.Add(tickInterval) {
@@ -59,5 +59,24 @@ func TestShareOutlastsTheDirectoryAndStillFollowsTheLink(t *testing.T) {
 	if limit := run(2*time.Second, topology.SiteLinkHint{}, 1); limit >= 100 || !share.GetBudget().IsSaturated {
 		t.Errorf("limit = %.1f and budget = %+v, expected under the viewers' 100 and a saturated link",
 			limit, share.GetBudget())
+	}
+}
+
+func TestCopyAboveTheLimitNeedsALargerAudience(t *testing.T) {
+	for _, test := range []struct {
+		siteCopyRate          int64
+		viewerCount           int
+		isAdmitted, isLimited bool
+	}{
+		{500, 1, true, false}, {900, 1, true, true}, {950, 1, false, true}, {950, 8, true, true},
+		{1050, 8, false, true}, {1050, 200, true, true},
+	} {
+		share, now := NewShare(Config{DeclaredRate: 1000}), time.Unix(1000, 0)
+		share.SetHint(now, topology.SiteLinkHint{RelayCount: 2, SiteLinkUse: topology.SiteLinkUse{CopyRate: test.siteCopyRate}})
+		share.Observe(now, &Evidence{})
+		isAdmitted, isLimited := share.HasCapacityForCopy(0, test.viewerCount), share.AreCopiesLimited()
+		if isAdmitted != test.isAdmitted || isLimited != test.isLimited {
+			t.Errorf("%+v: isAdmitted = %v and isLimited = %v", test, isAdmitted, isLimited)
+		}
 	}
 }

@@ -28,10 +28,12 @@ func SumReports(reports []*topology.Report) (hint topology.SiteLinkHint) {
 		site := report.SiteLink
 		if site == nil { // a relay of the previous release
 			use := topology.SiteLinkUse{CopyRate: int64(report.ParentRate), ViewerRate: int64(report.ViewerRate)}
+			use.SentRate = use.CopyRate + use.ViewerRate
 			site = &topology.SiteLinkReport{SiteLinkUse: use}
 		}
 		hint.CopyRate += site.CopyRate
 		hint.ViewerRate += site.ViewerRate
+		hint.SentRate += site.SentRate
 		hint.LargeRate += site.LargeRate
 		burstRates[site.BurstStream] += site.BurstRate
 		if rate := burstRates[site.BurstStream]; rate > hint.BurstRate {

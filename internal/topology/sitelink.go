@@ -5,6 +5,8 @@ package topology
 type SiteLinkUse struct {
 	CopyRate   int64 `json:"copies,omitempty"`  // of subscriptions from relays outside the site
 	ViewerRate int64 `json:"viewers,omitempty"` // of the central relays' own viewers
+	// SentRate has been written for both in the latest second. It is lower than their sum while the link is short.
+	SentRate int64 `json:"sent,omitempty"`
 	// BurstRate is the part of both that belongs to BurstStream, the stream with the highest such rate.
 	BurstRate   int64  `json:"burst,omitempty"`
 	BurstStream string `json:"burst_stream,omitempty"`

@@ -17,13 +17,13 @@ func (c *Controller) AdmitClaim(claim live.Claim, load live.Load) wire.Reservati
 		return wire.AnswerGranted
 	}
 	share := c.cluster.parentShare
-	if claim.IsPopular || share == 0 {
+	if live.IsPopular(claim.ViewerCount) || share == 0 {
 		share = ledger.GetParentShare(topology.TierEdge, ledger.Fleet{})
 	}
 	linkRate, promisedRate := c.ledger.GetLinkRate(), load.LeasedRate+claim.HeldRate
 	isBelowLimit := promisedRate < share*linkRate
 	fitsLink := promisedRate+max(claim.Rate, claim.BurstRate) <= ledger.FillShare*linkRate
-	fitsSiteLink := !claim.IsOutsideSite || claim.IsPopular || c.site.HasCapacityForCopy(load.OutsideRate+claim.HeldRate)
+	fitsSiteLink := !claim.IsOutsideSite || c.site.HasCapacityForCopy(load.OutsideRate+claim.HeldRate, claim.ViewerCount)
 	switch {
 	case !fitsSiteLink:
 		return wire.AnswerUpstreamFull

@@ -26,8 +26,8 @@ func TestClaimsLeaveAParentItsReserve(t *testing.T) {
 		"below the limit of two parents":  {live.Claim{Rate: 10}, 370, true},
 		"above it":                        {live.Claim{Rate: 10}, 390, false},
 		"above it with the holds":         {live.Claim{Rate: 10, HeldRate: 200}, 190, false},
-		"popular":                         {live.Claim{Rate: 10, IsPopular: true}, 750, true},
-		"popular, at an exhausted parent": {live.Claim{Rate: 10, IsPopular: true}, 770, false},
+		"popular":                         {live.Claim{Rate: 10, ViewerCount: 8}, 750, true},
+		"popular, at an exhausted parent": {live.Claim{Rate: 10, ViewerCount: 8}, 770, false},
 		"behind cached segments":          {live.Claim{Rate: 10, BurstRate: 800}, 200, false},
 		"larger than what is free":        {live.Claim{Rate: 800}, 200, false},
 	} {

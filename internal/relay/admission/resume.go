@@ -11,13 +11,16 @@ import (
 func (c *Controller) admitResumingViewer(now time.Time, request *ViewerRequest) Decision {
 	rendition := c.selectResumeRendition(now, request)
 	cost := c.getCost(request, rendition)
+	reserved, needsReservation := rendition, request.MustReserve
 	if request.Handoff == wire.HandoffRebalance {
+		reserved, needsReservation = request.Requested, true
 		// It is moved in order to be upgraded, at a keyframe, which the new relay waits for like any upgrade.
 		cost = c.getCost(request, request.Requested)
 	}
 	size, priority := queueSize{rate: cost.Rate, viewerCount: 1}, c.getResumePriority(request.Client, ledger.KindViewer)
+	isUnavailable := needsReservation && request.Unavailable.Has(reserved)
 	switch {
-	case !c.acceptsResume(now, request.Client), c.prefersWithheld(request, cost.Rate):
+	case isUnavailable, !c.acceptsResume(now, request.Client), c.prefersWithheld(request, cost.Rate):
 		return c.refuseResume(now, request.Client, size)
 	case c.fitsResume(request, priority, cost):
 	case priority == ledger.PriorityResume && request.isUnserved() && c.loss.isLargeLoss(now):
@@ -27,9 +30,8 @@ func (c *Controller) admitResumingViewer(now time.Time, request *ViewerRequest) 
 	default:
 		return c.refuseResume(now, request.Client, size)
 	}
-	needsReservation := request.Handoff == wire.HandoffRebalance && request.Unreserved.Has(request.Requested)
-	if request.Rates == nil || needsReservation {
-		return Decision{Action: Subscribe, Rendition: request.Requested}
+	if request.Rates == nil || needsReservation && request.Unreserved.Has(reserved) {
+		return Decision{Action: Subscribe, Rendition: reserved}
 	}
 	c.forecast.lastDemand += request.Rates[request.Requested] // a viewer that moves is no growth in demand
 	if !request.ReplacesSession {
@@ -45,8 +47,6 @@ func (c *Controller) admitResumingViewer(now time.Time, request *ViewerRequest) 
 
 func (c *Controller) fitsResume(request *ViewerRequest, priority ledger.Priority, cost ledger.Cost) bool {
 	switch {
-	case request.Handoff == wire.HandoffRebalance && request.Unavailable.Has(request.Requested):
-		return false
 	case request.ReplacesSession:
 		return c.ledger.GetFree(ledger.PriorityLastResort) >= 0
 	case request.Entry != nil:

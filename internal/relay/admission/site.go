@@ -76,6 +76,13 @@ func (c *Controller) GetSiteOverload() float64 {
 	return c.getSiteOverload()
 }
 
+// GetSiteCopyState returns sitelink.Share.AreCopiesLimited and sitelink.Budget.AreCopiesShort.
+func (c *Controller) GetSiteCopyState() (areLimited, areShort bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.site.AreCopiesLimited(), c.site.GetBudget().AreCopiesShort
+}
+
 func (c *Controller) fillSiteReport(report *topology.Report) {
 	if c.self.Tier != topology.TierCentral {
 		return

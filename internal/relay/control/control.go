@@ -40,6 +40,7 @@ type Duties struct {
 		GetRatesByStream() map[string]float64
 		IsLateAtMostPeers() bool
 		GetOutsideRates() map[string]float64
+		GetOutsideSentSize() float64
 		ListQueueShares() []float64
 		PaceLinks(now time.Time)
 		CountSubscribers() (heardCount, silentCount int)

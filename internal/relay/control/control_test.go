@@ -86,6 +86,7 @@ func (testParent) IsLateAtMostPeers() bool                           { return fa
 func (testParent) CountSubscribers() (int, int)                      { return 0, 0 }
 func (testParent) PaceLinks(time.Time)                               {}
 func (testParent) GetOutsideRates() map[string]float64               { return nil }
+func (testParent) GetOutsideSentSize() float64                       { return 0 }
 func (testParent) ListQueueShares() []float64                        { return nil }
 func (testGateway) JudgeInput(time.Time) bool                        { return false }
 func (testUpstream) Observe(upstream.Observations)                   {}

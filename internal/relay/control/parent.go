@@ -30,7 +30,7 @@ func (c *Core) observeUpstream(now time.Time) {
 	if observed.AreSubscribersSilent {
 		c.Parent.PaceLinks(now)
 	}
-	c.observeSiteLink(now, observed.AreSubscribersSilent)
+	observed.SiteConditions = c.observeSiteLink(now, observed.AreSubscribersSilent)
 	if c.tickCount%refreshTicks == 0 {
 		observed.ViewerCounts = c.Admission.CountViewers()
 	}

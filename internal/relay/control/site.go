@@ -3,22 +3,32 @@ package control
 import (
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/sitelink"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 // observeSiteLink passes a central relay's evidence to its share of the site's link. Once that link makes the copies
 // late, the viewers above the share are closed, whether or not another relay has capacity for them: each takes as much
-// of the link as a copy does.
-func (c *Core) observeSiteLink(now time.Time, isCut bool) {
+// of the link as a copy does. It returns what the subscribers must know of the link.
+func (c *Core) observeSiteLink(now time.Time, isCut bool) (conditions link.Conditions) {
 	if c.Self.Tier != topology.TierCentral {
-		return
+		return 0
 	}
 	pacingRate := c.Admission.ObserveSiteLink(now, sitelink.Evidence{
 		CopyRates: c.Parent.GetOutsideRates(), QueueShares: c.Parent.ListQueueShares(), IsCut: isCut,
+		SentSize: c.Parent.GetOutsideSentSize() + c.ViewerLimiter.GetTotal(),
 	})
 	c.ViewerLimiter.SetRate(pacingRate)
 	if rate := c.Admission.GetSiteOverload(); rate > 0 && c.Parent.IsLateAtMostPeers() {
 		c.Edge.DisplaceViewers(rate)
 	}
+	areCopiesLimited, areCopiesShort := c.Admission.GetSiteCopyState()
+	if areCopiesLimited {
+		conditions |= link.ConditionSiteLimited
+	}
+	if areCopiesShort {
+		conditions |= link.ConditionSiteShort
+	}
+	return conditions
 }

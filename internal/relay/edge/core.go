@@ -26,6 +26,8 @@ type Upstream interface {
 	// PeekReservations and Reserve are those of live.Table.
 	PeekReservations(stream string) (unreserved segment.RenditionSet, isRefused bool)
 	Reserve(stream string, request live.Reservation) (isGranted, isRefused bool)
+	// IsSiteLimited reports whether an admitted viewer's rendition needs a reservation too.
+	IsSiteLimited() bool
 	// IsLost reports whether stream, although cached, has no source.
 	IsLost(stream string) bool
 	// AcceptsResume reports whether an admitted viewer may come here. With isMove it can also stay at its own relay.

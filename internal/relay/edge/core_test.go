@@ -55,6 +55,7 @@ type testCore struct {
 	*edge.Core
 	now                time.Time
 	registry           *prometheus.Registry
+	isSiteLimited      bool
 	isIsolated, isLost bool
 	mustQueue          bool
 	// needsReservations is false for a parent that has granted every rendition.
@@ -67,6 +68,7 @@ func (c *testCore) IsIsolated() bool            { return c.isIsolated }
 func (c *testCore) IsIsolatedAlone() bool       { return c.isIsolated }
 func (c *testCore) AcceptsResume(bool) bool     { return true }
 func (c *testCore) MustQueue(string, bool) bool { return c.mustQueue }
+func (c *testCore) IsSiteLimited() bool         { return c.isSiteLimited }
 func (c *testCore) IsLost(string) bool          { return c.isLost }
 
 func (c *testCore) PeekReservations(stream string) (segment.RenditionSet, bool) {

@@ -32,6 +32,7 @@ func (connectedUpstream) IsIsolated() bool            { return false }
 func (connectedUpstream) AcceptsResume(bool) bool     { return true }
 func (connectedUpstream) IsIsolatedAlone() bool       { return false }
 func (connectedUpstream) MustQueue(string, bool) bool { return false }
+func (connectedUpstream) IsSiteLimited() bool         { return false }
 func (connectedUpstream) IsLost(string) bool          { return false }
 
 func (connectedUpstream) PeekReservations(string) (segment.RenditionSet, bool) { return 0, false }

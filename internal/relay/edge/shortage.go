@@ -13,6 +13,9 @@ import (
 // A viewer that an upstream shortage queues retries after between one and two times shortageRetryAfter.
 const shortageRetryAfter = time.Second
 
+// resumeWeight is the newcomers for which an admitted viewer counts in a reservation. It then has the parents' reserve.
+const resumeWeight = 8
+
 // screenByUpstream refuses a viewer that would only add load to a link which this relay shares with others.
 func (c *Core) screenByUpstream(join *Join, now time.Time) Outcome {
 	query := &join.query
@@ -45,10 +48,14 @@ func (c *Core) admitWithReservations(join *Join, now time.Time) admission.Decisi
 	if query.Unavailable = 0; isRefused || hasWaited {
 		query.Unavailable = query.Unreserved
 	}
+	viewerCount := 1
+	if query.MustReserve = query.Resume && c.Upstream.IsSiteLimited(); query.MustReserve {
+		viewerCount = resumeWeight
+	}
 	decision := c.Admission.AdmitViewer(now, query)
 	if decision.Action == admission.Subscribe && query.Rates != nil {
 		join.reservation = live.Reservation{
-			Renditions: 1 << decision.Rendition, ViewerCount: 1, NeedsCache: join.Price != nil,
+			Renditions: 1 << decision.Rendition, ViewerCount: viewerCount, NeedsCache: join.Price != nil,
 		}
 	} else if isRefused && decision.Action != admission.Admit { // it counts toward the next reservation
 		c.Upstream.Reserve(query.Stream, live.Reservation{Renditions: 1 << query.Requested, ViewerCount: 1})
@@ -89,6 +96,7 @@ func (c *Core) DisplaceViewers(rate float64) {
 	})
 }
 
+// displace gives no right to the failover reserve or to a lower rendition, since no relay has failed.
 func (s *Session) displace() {
-	s.connection.CloseWithRecord(s.newRecord(auth.TicketResume, s.connection.GetRendition()))
+	s.connection.CloseWithRecord(s.newRecord(auth.TicketDisplaced, s.connection.GetRendition()))
 }

@@ -117,3 +117,14 @@ func TestFullParentIsAskedForTheStatus(t *testing.T) {
 		t.Errorf("outcome = %+v with a pending status, expected a subscription", outcome)
 	}
 }
+
+func TestResumeNeedsAReservationOnlyWhileTheSiteLinkIsLimited(t *testing.T) {
+	for _, isSiteLimited := range []bool{false, true} {
+		c := newTestCore(t)
+		c.isSiteLimited = isSiteLimited
+		c.requireReservations("tail").RefuseReservations(c.now)
+		if v, outcome := c.join(c.newResume("tail", "high")); (v == nil) != isSiteLimited {
+			t.Errorf("isSiteLimited = %v: outcome = %+v", isSiteLimited, outcome)
+		}
+	}
+}

@@ -84,6 +84,7 @@ type testUpstream struct{ isShort, isLost, isUnsteady, isIsolated, isParentFull 
 func (u *testUpstream) IsIsolated() bool               { return u.isIsolated.Load() }
 func (u *testUpstream) AcceptsResume(isMove bool) bool { return !isMove || !u.isUnsteady.Load() }
 func (u *testUpstream) IsIsolatedAlone() bool          { return false }
+func (u *testUpstream) IsSiteLimited() bool            { return false }
 func (u *testUpstream) MustQueue(string, bool) bool    { return u.isShort.Load() }
 
 func (u *testUpstream) PeekReservations(string) (segment.RenditionSet, bool) { return 0, false }

@@ -53,6 +53,10 @@ type recovery struct {
 	sharedCutAt time.Time // the latest cutAt of a cut that the witnesses shared
 	hasStarted  bool      // some source has been healthy
 	shortAt     time.Time // the latest evidence of a shortage
+	// isSiteLimited and isSiteShort are the conditions of most parents. They reach all relays at once, so none adds the
+	// streams that another ends.
+	isSiteLimited, isSiteShort  bool
+	siteShortSince, siteShortAt time.Time
 	// isLimited: the relay is unsteady, or isReturning. The budget applies only then.
 	isLimited bool
 	// isLinkLimited: it is so by its own sources' links, and not only because parents report that the halls are late.
@@ -87,7 +91,9 @@ func (r *recovery) update(sources []*Source, receivedSize int64, now time.Time) 
 	r.recordFailedParent(sources, now)
 	r.isLasting = now.Sub(r.congestedAt) <= maxQueueingGap && now.Sub(r.congestedSince) >= shortageDelay &&
 		now.Sub(r.backlogAt) >= shortageDelayAfterCut
-	if r.isLasting && t.laggingCount >= max(minQueueingCount, (t.parents.count+1)/2) {
+	isLagging := r.isLasting && t.laggingCount >= max(minQueueingCount, (t.parents.count+1)/2)
+	r.followSiteConditions(&t.parents, now)
+	if isLagging || r.isSiteShort {
 		r.shortAt = now
 	}
 	isLinkCongested := now.Sub(r.congestedAt) < timing.SteadyTime
@@ -104,6 +110,20 @@ func (r *recovery) update(sources []*Source, receivedSize int64, now time.Time) 
 		share = queueingRecoveryShare
 	}
 	r.balance = min(r.balance+share*float64(receivedSize), limit)
+}
+
+// followSiteConditions keeps the previous verdict while no parent is connected, as happens on a link that is very short.
+func (r *recovery) followSiteConditions(parents *parentTally, now time.Time) {
+	if parents.reportingCount > 0 {
+		r.isSiteLimited = 2*parents.limitedCount >= parents.reportingCount
+	}
+	if r.isSiteShort = 2*parents.shortCount > parents.reportingCount; !r.isSiteShort {
+		return
+	}
+	if now.Sub(r.siteShortAt) > maxQueueingGap {
+		r.siteShortSince = now
+	}
+	r.siteShortAt = now
 }
 
 // judgeParents tells a cut of the site from the failure of a few parents.

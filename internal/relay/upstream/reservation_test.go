@@ -1,10 +1,12 @@
 package upstream
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/budget"
+	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/timing"
@@ -176,5 +178,25 @@ func TestStatusSubscriptionTakesNoCapacity(t *testing.T) {
 	n.run(2 * chunkDuration)
 	if load := edge.listRankedParents()[0].server.GetLoad(); load.Subscriptions != 1 || load.LeasedRate != 0 {
 		t.Errorf("load = %+v, expected one subscription and no rate", load)
+	}
+}
+
+func TestParentsVerdictEndsTheLeastWatchedStreamsOnPunctualLinks(t *testing.T) {
+	n := newNetwork(t, 1)
+	v, _ := n.startViewer(false)
+	n.addTail(v.node, 4)
+	v.table.Subscribe("status-only", live.Lease{}, nullSink{})
+	for _, parent := range v.listRankedParents() {
+		parent.router.Observe(Observations{SiteConditions: link.ConditionSiteLimited | link.ConditionSiteShort})
+	}
+	for len(v.displaced) == 0 && n.now.Sub(n.startedAt) < time.Minute {
+		n.run(chunkDuration)
+	}
+	if !slices.Equal(v.displaced, []string{"tail-0"}) || v.router.MustQueue("sale", true) {
+		t.Errorf("displaced = %v and MustQueue = %v, expected tail-0 and that a new stream is left to the parents",
+			v.displaced, v.router.MustQueue("sale", true))
+	}
+	if n.run(time.Minute); len(v.displaced) != 4 || slices.Contains(v.displaced, testStream) {
+		t.Errorf("displaced = %v after a minute, expected the whole long tail and not %s", v.displaced, testStream)
 	}
 }

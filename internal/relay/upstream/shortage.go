@@ -1,10 +1,13 @@
 package upstream
 
 import (
+	"math"
 	"slices"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/live"
+	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -19,6 +22,11 @@ const (
 	// In each rankInterval, it sheds shedShare of the rate of every source that queues.
 	rankInterval = time.Second
 	shedShare    = 0.1
+	// For the site's link, that share starts at minSiteShedShare and doubles in each siteShedDoublingTime, since the
+	// parents' verdict follows the load by about 2 s.
+	minSiteShedShare     = 0.04
+	maxSiteShedShare     = 0.16
+	siteShedDoublingTime = 3 * time.Second
 )
 
 // Observations is what the relay's other duties tell its Router.
@@ -30,6 +38,8 @@ type Observations struct {
 	SubscriberCount      int
 	// IsIngestLate is link.ConditionIngestLate.
 	IsIngestLate bool
+	// SiteConditions has link.ConditionSiteLimited and link.ConditionSiteShort.
+	SiteConditions link.Conditions
 }
 
 // Observe replaces the previous observations.
@@ -71,9 +81,14 @@ func (p *path) sendAudience() {
 	}
 }
 
-// shedRoutes ends the least watched streams of each source that cannot deliver them all.
+// shedRoutes ends the least watched streams: of all sources while the parents find the site's link short, and otherwise
+// of each source that cannot deliver them all.
 func (r *Router) shedRoutes(now time.Time) {
-	if !r.recovery.isShort(now) {
+	if r.recovery.isSiteShort {
+		r.shedForSite(now)
+	}
+	// Once the parents find that enough has ended, what still queues is a backlog.
+	if !r.recovery.isShort(now) || now.Sub(r.recovery.siteShortAt) < shortageHoldTime {
 		return
 	}
 	for _, source := range r.sources {
@@ -84,7 +99,25 @@ func (r *Router) shedRoutes(now time.Time) {
 	}
 }
 
-// shedAt never sheds a route of the more watched half, or one on which other relays depend.
+// listSheddableRoutes returns the routes that receive media, the least watched first. It leaves out those on which other
+// relays depend, and the more watched half. With includesLongTail, it keeps only that half's popular ones out.
+func (r *Router) listSheddableRoutes(includesLongTail bool) (sheddable []*route) {
+	isIdle := func(each *route) bool { return len(each.paths) == 0 || each.rate == 0 }
+	active := slices.DeleteFunc(slices.Clone(r.routes), isIdle)
+	for index, each := range slices.Backward(active) {
+		isLessWatched := index >= (len(active)+1)/2 || includesLongTail && !live.IsPopular(each.audience)
+		if isLessWatched && !each.hasSubscribers {
+			sheddable = append(sheddable, each)
+		}
+	}
+	return sheddable
+}
+
+func (r *route) shed() {
+	r.closePaths()
+	r.state = stateShed
+}
+
 func (r *Router) shedAt(source *Source) {
 	excess := 0.0
 	for _, each := range r.routes {
@@ -92,12 +125,25 @@ func (r *Router) shedAt(source *Source) {
 			excess += shedShare * each.rate
 		}
 	}
-	for _, each := range slices.Backward(r.routes[(len(r.routes)+1)/2:]) {
-		if excess > 0 && each.hasPathAt(source) && !each.hasSubscribers {
+	for _, each := range r.listSheddableRoutes(false) {
+		if excess > 0 && each.hasPathAt(source) {
 			excess -= each.rate
-			each.closePaths()
-			each.state = stateShed
+			each.shed()
 		}
+	}
+}
+
+// shedForSite ends a share of the relay's rate on average. All relays act at once, so each rounds at random.
+func (r *Router) shedForSite(now time.Time) {
+	doublingCount := now.Sub(r.recovery.siteShortSince).Seconds() / siteShedDoublingTime.Seconds()
+	excess := min(minSiteShedShare*math.Exp2(doublingCount), maxSiteShedShare) * r.recovery.demandRate
+	draw := float64(topology.MixHash(r.selfHash^uint64(now.UnixMilli()))) / math.MaxUint64
+	for _, each := range r.listSheddableRoutes(true) {
+		if excess <= draw*each.rate {
+			return
+		}
+		excess -= each.rate
+		each.shed()
 	}
 }
 
@@ -106,5 +152,5 @@ func (r *Router) acceptsStreams(now time.Time) bool {
 	if !r.recovery.isReturning(now) && !r.recovery.isLasting {
 		return true
 	}
-	return r.recovery.hasBalance() && !slices.ContainsFunc(r.sources, (*Source).isQueueing)
+	return !r.recovery.isSiteShort && r.recovery.hasBalance() && !slices.ContainsFunc(r.sources, (*Source).isQueueing)
 }

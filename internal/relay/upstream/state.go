@@ -27,6 +27,7 @@ type state struct {
 	// isLinkFull: a stream that a newcomer adds would outlast the queue, and take the capacity that clears it.
 	isLinkFull     bool
 	acceptsStreams bool
+	isSiteLimited  bool // see recovery
 	isCutOff       bool // see cutOff
 	isCutEnding    bool // see cutOff.isEnding
 
@@ -45,6 +46,7 @@ func (r *Router) publishState(now time.Time) {
 		isCongested:    r.recovery.isCongested,
 		acceptsStreams: r.acceptsStreams(now),
 		isLinkFull:     r.recovery.isLinkFull(now),
+		isSiteLimited:  r.recovery.isSiteLimited,
 		lostStreams:    r.lostStreams,
 		shedStreams:    r.shedStreams,
 	}
@@ -75,6 +77,7 @@ func (r *Router) publishState(now time.Time) {
 	if r.observed.IsIngestLate {
 		next.conditions |= link.ConditionIngestLate
 	}
+	next.conditions |= r.observed.SiteConditions
 	if previous := r.state.Swap(&next); (previous.conditions^next.conditions)&link.ConditionShortage != 0 {
 		r.logger.Warn("upstream shortage changed", "is_short", r.recovery.isShort(now))
 	}
@@ -118,6 +121,9 @@ func (r *Router) DeclinesMoves() bool {
 // IsSteady reports whether this relay is without link.ConditionUnsteady.
 func (r *Router) IsSteady() bool { return r.GetConditions()&link.ConditionUnsteady == 0 }
 
+// IsSiteLimited reports whether most parents have link.ConditionSiteLimited.
+func (r *Router) IsSiteLimited() bool { return r.state.Load().isSiteLimited }
+
 // IsCongested reports whether several sources deliver late, or did within timing.SteadyTime.
 func (r *Router) IsCongested() bool { return r.state.Load().isCongested }
 
@@ -133,6 +139,9 @@ func (r *Router) MustQueue(stream string, isNewcomer bool) bool {
 	}
 	if isNewcomer && (current.isReconnecting || r.refusesAfterCut()) {
 		return true
+	}
+	if current.isSiteLimited { // the parents decide, by each copy's audience
+		return false
 	}
 	acceptsStream := current.acceptsStreams && !(isNewcomer && current.isLinkFull)
 	return !acceptsStream && r.Table.PeekStatus(stream).State == wire.StatePending

@@ -3,6 +3,7 @@ package upstream
 import (
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -18,6 +19,8 @@ type sourceTally struct {
 // parentTally counts the sources that are central relays.
 type parentTally struct {
 	count, silentCount, lateCount int
+	// Of the reportingCount that have sent a heartbeat, these have link.ConditionSiteLimited and ConditionSiteShort.
+	reportingCount, limitedCount, shortCount int
 }
 
 func countIf(condition bool) int {
@@ -50,6 +53,9 @@ func tallySources(sources []*Source, now time.Time) (t sourceTally) {
 func (t *parentTally) add(parent *Source) {
 	t.count++
 	t.silentCount += countIf(!parent.isHeard())
+	t.reportingCount += countIf(parent.peer.HasHeartbeat)
+	t.limitedCount += countIf(parent.peer.Conditions&link.ConditionSiteLimited != 0)
+	t.shortCount += countIf(parent.peer.Conditions&link.ConditionSiteShort != 0)
 	t.lateCount += countIf(!parent.isHealthy)
 }
 
