@@ -113,3 +113,18 @@ func TestFullRelayFitsACPUThatSlowsByAThird(t *testing.T) {
 		t.Skipf("expected failure: the relay needs %.2f of the slower CPU, expected at most 1", share)
 	}
 }
+
+// The nodes' own start can keep a small host busy for seconds after they are ready.
+func TestEmptyRelayOnABusyHostAdmitsASeller(t *testing.T) {
+	c := newTestCluster(1, 1)
+	relay, sample := c.relays["edge-0"], resource.Sample{CoreLimit: 1, CoreCount: hostCoreCount}
+	sample.Siblings = resource.Siblings{Count: 5, Cores: 1}
+	for range 8 {
+		c.now = c.now.Add(TickInterval)
+		sample.At, sample.ForeignTime = c.now, sample.ForeignTime+hostCoreCount*TickInterval
+		relay.Tick(c.now, &ledger.Evidence{Resources: sample})
+	}
+	if decision := relay.AdmitBroadcaster(c.now, Client{Stream: "shop"}, 1000, nil); decision.Action != Admit {
+		t.Errorf("decision = %+v, expected an admission", decision)
+	}
+}

@@ -24,7 +24,9 @@ func (l *Ledger) getHeadroom(priority Priority, unit *resource.Load, rate float6
 	if rate > 0 {
 		count = min(count, (l.shares[priority]*l.link.rate-l.GetReserved())/rate)
 	}
-	if priority < PriorityKeep {
+	// What keeps the host of an empty relay busy may be the start of its nodes, and one seller adds little.
+	isFirstSeller := priority == PrioritySeller && l.GetReserved() == 0
+	if priority < PriorityKeep && !isFirstSeller {
 		limitFactor := min(l.shares[priority]/l.shares[PriorityCrowd], maxHostLimitFactor)
 		count = min(count, l.resources.GetHostHeadroom(l.getLoad(), *unit, limitFactor))
 	}
