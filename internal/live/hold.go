@@ -14,8 +14,9 @@ const (
 	// holdStep is the resolution of a hold's expiry.
 	holdStep      = 250 * time.Millisecond
 	holdStepCount = int64(timing.ReservationHoldTime/holdStep) + 2
-	// burstTime is the time in which a source should have sent the cached segments that a request starts with.
-	burstTime = time.Second
+	// burstTime is the time in which a source should have sent the cached segments that a request starts with. Other
+	// media waits behind them, so it is below timing.LinkStalenessLimit.
+	burstTime = 350 * time.Millisecond
 )
 
 // Claim is a wire.Reserve as ServerOptions.AdmitClaim sees it. Rates are wire bytes per second.

@@ -77,9 +77,6 @@ var knownIssues = map[string]knownIssue{
 		keys: `viewers: {players: {segments: 0.6, hls_steering: 0.4}}
 faults: [{at_s: 20, action: throttle, target: {tier: edge, select: most_viewers}, factor: 0.1, for_s: 15, max_missed: 3}]`,
 	},
-	"HLS players fill cold edges whose parents are saturated": {
-		edgesPerRegion: 30, edgeMbps: 40, centralMbps: 250, audience: "[[0, 0], [10, 0], [10.5, 2500]]", keys: steeredPlayers,
-	},
 }
 
 const steeredPlayers = "viewers: {players: {segments: 0, hls_steering: 1}}"
@@ -99,6 +96,18 @@ func TestHLSPlayersThatFillTheRelaysAtOnceMissNothing(t *testing.T) {
 					report.Violations, result.BrokenInvariants, report.Metrics.PeakViewers, test.minAdmittedCount)
 			}
 		})
+	}
+}
+
+// The parents' links need over a second for the cached segments of all these edges.
+func TestHLSPlayersThatFillColdEdgesMissNothing(t *testing.T) {
+	t.Parallel()
+	surge := knownIssue{
+		edgesPerRegion: 30, edgeMbps: 40, centralMbps: 250, keys: steeredPlayers,
+		audience: "[[0, 0], [10, 0], [10.5, 2500]]",
+	}
+	if result := surge.runSeed(t, 1); !result.Report.Passed || len(result.BrokenInvariants) > 0 {
+		t.Errorf("violations = %v and broken invariants = %v, expected none", result.Report.Violations, result.BrokenInvariants)
 	}
 }
 

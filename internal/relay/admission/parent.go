@@ -22,7 +22,9 @@ func (c *Controller) AdmitClaim(claim live.Claim, load live.Load) wire.Reservati
 	}
 	linkRate, promisedRate := c.ledger.GetLinkRate(), load.LeasedRate+claim.HeldRate
 	isBelowLimit := promisedRate < share*linkRate
-	fitsLink := promisedRate+max(claim.Rate, claim.BurstRate) <= ledger.FillShare*linkRate
+	// Viewers yield to cached segments, and sellers do not.
+	burstRate := claim.BurstRate + c.ledger.GetTotal(ledger.KindSeller, ledger.KindEncoder).Rate
+	fitsLink := promisedRate+max(claim.Rate, burstRate) <= ledger.FillShare*linkRate
 	fitsSiteLink := !claim.IsOutsideSite || c.site.HasCapacityForCopy(load.OutsideRate+claim.HeldRate, claim.ViewerCount)
 	switch {
 	case !fitsSiteLink:
