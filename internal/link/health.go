@@ -38,6 +38,8 @@ const (
 	ConditionSiteLimited
 	// ConditionSiteShort: they exceed it and keep the link saturated, so the least watched must end.
 	ConditionSiteShort
+	// ConditionAfterCut: a moment ago it heard none of its parents.
+	ConditionAfterCut
 )
 
 // Heartbeat is what one end of a link reports about itself.

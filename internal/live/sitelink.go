@@ -33,6 +33,14 @@ func (s *Server) GetOutsideRates() map[string]float64 {
 // GetOutsideSentSize returns the total of the wire bytes of media that have been written to relays outside the site.
 func (s *Server) GetOutsideSentSize() float64 { return float64(s.outsideSentSize.Load()) }
 
+// AreMostPeersAfterCut reports whether most subscribers have link.ConditionAfterCut. Their own heartbeats are too rare
+// to show a short cut.
+func (s *Server) AreMostPeersAfterCut() bool {
+	return s.isTrueOfMostPeers(func(peer *Peer) bool {
+		return peer.link.GetPeerState().Conditions&link.ConditionAfterCut != 0
+	})
+}
+
 // ListQueueShares returns link.PeerState.QueueShare of the subscribers outside the site that are heard, in any order.
 func (s *Server) ListQueueShares() (shares []float64) {
 	s.mutex.Lock()

@@ -54,12 +54,14 @@ const (
 
 	// A QueueShare below quietQueueShare shows spare capacity.
 	quietQueueShare = 0.35
+	// Above it the estimate rises by at most maxKnownGrowth in a second.
+	maxKnownGrowth = 0.06
 	// The link is saturated once its QueueShare has been saturatedQueueShare for saturationTime.
 	saturatedQueueShare = 0.95
 	saturationTime      = 500 * time.Millisecond
 	shortageTime        = 2 * time.Second
-	// The ceiling rises with the square of the time without a queue: by 5% in 4 s, and by 100% in doublingTime. That
-	// time doubles, up to maxRelapseCount times, whenever the link is saturated again within relapseFactor of the same
+	// The ceiling rises with the square of the time without a queue: by 5% in 4 s, and by 100% in doublingTime. For
+	// viewers that time doubles, up to maxRelapseCount times, whenever the link is saturated again within relapseFactor of the same
 	// rate. The ceiling is forgotten after maxDoublingCount of them.
 	doublingTime     = 18 * time.Second
 	maxRelapseCount  = 3
@@ -120,6 +122,7 @@ type Estimator struct {
 	observedAt time.Time
 	// peakQueueShare follows a rise at once. Admitted viewers stay, so one low reading would add load for good.
 	peakQueueShare float64
+	estimate       float64   // by the latest QueueShare
 	queuedAt       time.Time // since when the QueueShare has been saturatedQueueShare, or zero
 	// saturatedRate is what the link delivered in the latest saturation, or 0. quietTime has passed without a queue since.
 	saturatedRate float64
@@ -150,12 +153,13 @@ func (e *Estimator) Observe(now time.Time, use topology.SiteLinkUse, isAfterCut 
 	budget := NewUnlimitedBudget()
 	budget.IsSaturated = e.updateCeiling(now, elapsed, past.sentRate, queueShare)
 	if e.DeclaredRate == 0 && use.IsMeasured {
-		e.limitByQueueShare(&budget, past, e.peakQueueShare)
+		e.limitByQueueShare(&budget, past, elapsed)
 	}
-	for _, knownRate := range [...]float64{e.DeclaredRate, e.getCeiling()} {
-		if knownRate > 0 {
-			budget.limitByRate(knownRate)
-		}
+	if e.DeclaredRate > 0 {
+		budget.limitByRate(e.DeclaredRate, e.DeclaredRate)
+	}
+	if e.saturatedRate > 0 {
+		budget.limitByRate(e.getCeiling(e.relapseCount), e.getCeiling(0))
 	}
 	budget.AreCopiesShort = budget.IsSaturated && now.Sub(e.queuedAt) >= shortageTime && copyRate > budget.CopyLimit
 	for purpose, limit := range budget.ViewerLimits {
@@ -189,8 +193,10 @@ func (e *Estimator) updateCeiling(now time.Time, elapsed time.Duration, rate, qu
 	switch {
 	case isSaturated:
 		e.recordSaturation(rate)
+	case queueShare < quietQueueShare && rate > e.saturatedRate: // the link has become faster
+		e.saturatedRate = 0
 	case queueShare < maxQueueShares[PurposeLastResort]:
-		if e.quietTime += elapsed; e.countDoublingTimes() >= maxDoublingCount {
+		if e.quietTime += elapsed; e.countDoublingTimes(e.relapseCount) >= maxDoublingCount {
 			e.saturatedRate = 0
 		}
 	}
@@ -208,25 +214,32 @@ func (e *Estimator) recordSaturation(rate float64) {
 	e.saturatedRate, e.quietTime = rate, 0
 }
 
-func (e *Estimator) countDoublingTimes() float64 {
-	return e.quietTime.Seconds() / (doublingTime << e.relapseCount).Seconds()
+func (e *Estimator) countDoublingTimes(relapseCount int) float64 {
+	return e.quietTime.Seconds() / (doublingTime << relapseCount).Seconds()
 }
 
 // getCeiling returns 0 if there is none.
-func (e *Estimator) getCeiling() float64 {
-	count := e.countDoublingTimes()
+func (e *Estimator) getCeiling(relapseCount int) float64 {
+	count := e.countDoublingTimes(relapseCount)
 	return e.saturatedRate * (1 + count*count)
 }
 
 // limitByQueueShare lets the burst grow until the link would queue for each purpose's share of the time.
-func (e *Estimator) limitByQueueShare(budget *Budget, past pastUse, queueShare float64) {
+func (e *Estimator) limitByQueueShare(budget *Budget, past pastUse, elapsed time.Duration) {
+	queueShare := e.peakQueueShare
 	// The other large streams have one parent each, whose own link can hide their bursts. The more the link queues,
 	// the more of them are part of that.
 	burstRate := past.burstRate + queueShare*(past.largeRate-past.burstRate)
 	burstRate = max(burstRate, smoothLoadShare*past.rate, minBurstShare*e.RelayRate)
 	capacity := burstRate / max(queueShare, minQueueShare)
 	otherRate := past.rate - burstRate
-	budget.Estimate, budget.IsKnown = otherRate+capacity, queueShare >= quietQueueShare
+	if budget.IsKnown = queueShare >= quietQueueShare; budget.IsKnown && e.estimate > 0 {
+		// The QueueShare understates a sudden load, whose connections first wait for their retransmissions.
+		maxCapacity := e.estimate*(1+maxKnownGrowth*elapsed.Seconds()) - otherRate
+		capacity = min(capacity, max(maxCapacity, burstRate/maxQueueShares[PurposeKeep]))
+	}
+	budget.Estimate = otherRate + capacity
+	e.estimate = budget.Estimate
 	for purpose, share := range maxQueueShares {
 		budget.ViewerLimits[purpose] = otherRate + share*capacity
 	}
@@ -243,8 +256,9 @@ func (e *Estimator) limitByQueueShare(budget *Budget, past pastUse, queueShare f
 	}
 }
 
-func (b *Budget) limitByRate(rate float64) {
-	b.CopyLimit = min(b.CopyLimit, maxCopyShare*rate)
+// limitByRate takes the link's rate for the viewers, and rateForCopies, which is no lower.
+func (b *Budget) limitByRate(rate, rateForCopies float64) {
+	b.CopyLimit = min(b.CopyLimit, maxCopyShare*rateForCopies)
 	if rate < b.Estimate {
 		b.Estimate, b.IsKnown = rate, true
 	}

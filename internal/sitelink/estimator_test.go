@@ -167,8 +167,40 @@ func TestBacklogOfACutDoesNotLowerTheEstimate(t *testing.T) {
 	site := newTestSite(3000, 1)
 	site.run(30*time.Second, 1000)
 	site.linkRate, site.isAfterCut = 0, true
-	if site.run(5*time.Second, 2000); site.viewerRate > 1500 || site.viewerRate < 1000 || site.getCeiling() != 0 {
-		t.Errorf("viewers = %.0f and ceiling = %.0f, expected 1000 to 1500 and none", site.viewerRate, site.getCeiling())
+	if site.run(5*time.Second, 2000); site.viewerRate > 1500 || site.viewerRate < 1000 || site.saturatedRate != 0 {
+		t.Errorf("viewers = %.0f and ceiling = %.0f, expected 1000 to 1500 and none", site.viewerRate, site.saturatedRate)
+	}
+}
+
+func TestCopiesAreUnlimitedSoonAfterEveryShortage(t *testing.T) {
+	site := newTestSite(3000, 1)
+	site.burstCopyRate = 50
+	for range 2 * maxRelapseCount {
+		site.linkRate = 900
+		if site.run(15*time.Second, 0); !site.budget.AreCopiesShort {
+			t.Fatalf("budget = %+v on the slow link, expected AreCopiesShort", site.budget)
+		}
+		site.linkRate = 3000
+		if site.run(6*time.Second, 0); !math.IsInf(site.budget.CopyLimit, 1) {
+			t.Fatalf("budget = %+v after the shortage, expected no CopyLimit", site.budget)
+		}
+	}
+}
+
+func TestSuddenLoadDoesNotRaiseTheEstimateWhileTheLinkQueues(t *testing.T) {
+	estimator, now := Estimator{Config: Config{RelayRate: relayRate}}, time.Unix(1000, 0)
+	run := func(viewerRate int64, queueShare float64) (budget Budget) {
+		for range 4 * time.Second / tickInterval {
+			now = now.Add(tickInterval)
+			budget = estimator.Observe(now, topology.SiteLinkUse{
+				CopyRate: 700, ViewerRate: viewerRate, BurstRate: 250 + viewerRate,
+				QueueShare: queueShare, IsMeasured: true,
+			}, false)
+		}
+		return budget
+	}
+	if before, after := run(0, 0.2), run(800, 0.4); after.Estimate > 1.3*before.Estimate {
+		t.Errorf("the estimate rose from %.0f to %.0f in 4 s, expected at most 30%%", before.Estimate, after.Estimate)
 	}
 }
 

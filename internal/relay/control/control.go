@@ -41,6 +41,7 @@ type Duties struct {
 		IsLateAtMostPeers() bool
 		GetOutsideRates() map[string]float64
 		GetOutsideSentSize() float64
+		AreMostPeersAfterCut() bool
 		ListQueueShares() []float64
 		PaceLinks(now time.Time)
 		CountSubscribers() (heardCount, silentCount int)

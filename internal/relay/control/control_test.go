@@ -87,6 +87,7 @@ func (testParent) CountSubscribers() (int, int)                      { return 0,
 func (testParent) PaceLinks(time.Time)                               {}
 func (testParent) GetOutsideRates() map[string]float64               { return nil }
 func (testParent) GetOutsideSentSize() float64                       { return 0 }
+func (testParent) AreMostPeersAfterCut() bool                        { return false }
 func (testParent) ListQueueShares() []float64                        { return nil }
 func (testGateway) JudgeInput(time.Time) bool                        { return false }
 func (testUpstream) Observe(upstream.Observations)                   {}

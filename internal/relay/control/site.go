@@ -11,12 +11,13 @@ import (
 // observeSiteLink passes a central relay's evidence to its share of the site's link. Once that link makes the copies
 // late, the viewers above the share are closed, whether or not another relay has capacity for them: each takes as much
 // of the link as a copy does. It returns what the subscribers must know of the link.
-func (c *Core) observeSiteLink(now time.Time, isCut bool) (conditions link.Conditions) {
+func (c *Core) observeSiteLink(now time.Time, areSubscribersSilent bool) (conditions link.Conditions) {
 	if c.Self.Tier != topology.TierCentral {
 		return 0
 	}
 	pacingRate := c.Admission.ObserveSiteLink(now, sitelink.Evidence{
-		CopyRates: c.Parent.GetOutsideRates(), QueueShares: c.Parent.ListQueueShares(), IsCut: isCut,
+		CopyRates: c.Parent.GetOutsideRates(), QueueShares: c.Parent.ListQueueShares(),
+		IsCut:    areSubscribersSilent || c.Parent.AreMostPeersAfterCut(),
 		SentSize: c.Parent.GetOutsideSentSize() + c.ViewerLimiter.GetTotal(),
 	})
 	c.ViewerLimiter.SetRate(pacingRate)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/link"
+	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -76,6 +77,9 @@ func (r *Router) publishState(now time.Time) {
 	}
 	if r.observed.IsIngestLate {
 		next.conditions |= link.ConditionIngestLate
+	}
+	if now.Sub(r.recovery.backlogAt) < timing.SteadyTime {
+		next.conditions |= link.ConditionAfterCut
 	}
 	next.conditions |= r.observed.SiteConditions
 	if previous := r.state.Swap(&next); (previous.conditions^next.conditions)&link.ConditionShortage != 0 {
