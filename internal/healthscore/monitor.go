@@ -11,6 +11,8 @@ const (
 	// A tick that is disturbingDelay late makes the relay unsteady. After faultDelay its clients begin to fail over.
 	disturbingDelay = 400 * time.Millisecond
 	faultDelay      = 750 * time.Millisecond
+	// Disturbing delays that sum to maxStalledTime within evidenceWindow are a fault too.
+	maxStalledTime = 2 * faultDelay
 	// Within catchUpTime after a pause, the relay has read its sockets and its links.
 	catchUpTime = 500 * time.Millisecond
 
@@ -27,8 +29,8 @@ const (
 	// of their own are fewer, and do not fail over together.
 	minFailoverCount = 10
 	minFailoverShare = 0.5
-	// departureWindow covers the time from a fault until the hints and the relay's own sockets have both shown it.
-	departureWindow = 10 * time.Second
+	// evidenceWindow covers the time from a fault until the hints and the relay's own sockets have both shown it.
+	evidenceWindow = 10 * time.Second
 
 	// After hintTimeout of ticks without a hint, a new penalty takes only 1 - blindRelief of the relay's capacity.
 	hintTimeout = 4 * time.Second
@@ -61,14 +63,18 @@ type Monitor struct {
 
 	peakCores, peakNeededCores float64
 	shortSince                 time.Time
-	clients                    []clientSample // of the latest departureWindow
+	samples                    []sample // of the latest evidenceWindow
 
 	hint        topology.HealthHint
 	hintAge     time.Duration // counts ticks, so that the relay's own pause is no outage of the directory
 	isConfirmed bool          // the latest hint has allowed for this relay's penalty
 }
 
-type clientSample struct{ clientCount, departureCount, arrivalCount int }
+// sample is the evidence of one tick, or the total of several, in which clientCount is the peak.
+type sample struct {
+	clientCount, departureCount, arrivalCount int
+	stalledTime                               time.Duration
+}
 
 // NewMonitor returns a monitor that expects an Observe every interval.
 func NewMonitor(interval time.Duration) *Monitor {
@@ -84,26 +90,28 @@ func (m *Monitor) Observe(now time.Time, evidence *Evidence) (isNewFault bool) {
 		m.score.RecordDisturbance(now)
 	}
 	hasSupplyFallen := m.observeSupply(now, evidence)
-	peakCount, departureCount, arrivalCount := m.observeClients(evidence)
+	recent := m.addSample(evidence, delay)
 	// Clients that lose their own network arrive at every relay as fast as they leave it.
-	failoverCount := min(m.hint.FailoverCount, departureCount) - arrivalCount
-	hasFailovers := failoverCount >= minFailoverCount && float64(failoverCount) >= minFailoverShare*float64(peakCount)
+	failoverCount := min(m.hint.FailoverCount, recent.departureCount) - recent.arrivalCount
+	hasFailovers := float64(failoverCount) >= max(minFailoverCount, minFailoverShare*float64(recent.clientCount))
 
 	var description string
 	switch {
 	case delay > faultDelay:
 		description = fmt.Sprintf("it did not run for %.1f s", delay.Seconds())
+	case delay > disturbingDelay && recent.stalledTime > maxStalledTime:
+		description = fmt.Sprintf("it did not run for %.1f s in several short stalls", recent.stalledTime.Seconds())
 	case hasSupplyFallen:
 		description = fmt.Sprintf("its CPU supply fell to %.2g cores, and its clients needed %.2g",
 			evidence.Cores, m.peakNeededCores)
 	case evidence.CutLinkRate > 0:
 		description = fmt.Sprintf("its link delivered only %.3g Mbit/s", evidence.CutLinkRate*8/1e6)
-	case hasFailovers && now.Sub(m.faultAt) > departureWindow: // else they follow from the latest fault
-		description = fmt.Sprintf("%d of its %d clients failed over to other relays", failoverCount, peakCount)
+	case hasFailovers && now.Sub(m.faultAt) > evidenceWindow: // else they follow from the latest fault
+		description = fmt.Sprintf("%d of its %d clients failed over to other relays", failoverCount, recent.clientCount)
 	default:
 		return false
 	}
-	hasFailedClients := evidence.HasLoad || peakCount > 0
+	hasFailedClients := evidence.HasLoad || recent.clientCount > 0
 	m.hasLostCapacity = m.hasLostCapacity && m.score.IsPenalized(now) || hasSupplyFallen || evidence.CutLinkRate > 0
 	return m.recordFault(now, description, hasFailedClients)
 }
@@ -130,18 +138,25 @@ func (m *Monitor) observeSupply(now time.Time, evidence *Evidence) (hasFallen bo
 	return hasFallen && now.Sub(m.shortSince) < maxShortageTime
 }
 
-// observeClients returns the largest number of clients, and the sums of departures and arrivals, within departureWindow.
-func (m *Monitor) observeClients(evidence *Evidence) (peakCount, departureCount, arrivalCount int) {
-	if len(m.clients) >= int(departureWindow/m.interval) {
-		m.clients = m.clients[1:]
+// addSample returns the total of the latest evidenceWindow.
+func (m *Monitor) addSample(evidence *Evidence, delay time.Duration) (total sample) {
+	if len(m.samples) >= int(evidenceWindow/m.interval) {
+		m.samples = m.samples[1:]
 	}
-	m.clients = append(m.clients, clientSample{evidence.ClientCount, evidence.DepartureCount, evidence.ArrivalCount})
-	for _, sample := range m.clients {
-		peakCount = max(peakCount, sample.clientCount)
-		departureCount += sample.departureCount
-		arrivalCount += sample.arrivalCount
+	latest := sample{
+		clientCount: evidence.ClientCount, departureCount: evidence.DepartureCount, arrivalCount: evidence.ArrivalCount,
 	}
-	return peakCount, departureCount, arrivalCount
+	if delay > disturbingDelay && delay <= faultDelay {
+		latest.stalledTime = delay
+	}
+	m.samples = append(m.samples, latest)
+	for _, each := range m.samples {
+		total.clientCount = max(total.clientCount, each.clientCount)
+		total.departureCount += each.departureCount
+		total.arrivalCount += each.arrivalCount
+		total.stalledTime += each.stalledTime
+	}
+	return total
 }
 
 func (m *Monitor) recordFault(now time.Time, description string, hasFailedClients bool) (isNew bool) {

@@ -83,7 +83,7 @@ func TestOnlyALongPauseOfARelayWithClientsIsAFault(t *testing.T) {
 	tier := newTestTier(10)
 	short, long, idle := tier.relays[0], tier.relays[1], tier.relays[2]
 	idle.evidence = Evidence{Cores: 1}
-	tier.run(departureWindow)
+	tier.run(evidenceWindow)
 	tier.pause(1500*time.Millisecond, long, idle)
 	tier.pause(500*time.Millisecond, short)
 	long.requireFactor(t, 0, "did not run for 1.5 s")
@@ -97,6 +97,17 @@ func TestOnlyALongPauseOfARelayWithClientsIsAFault(t *testing.T) {
 	}
 	tier.run(BasePenalty)
 	long.requireFactor(t, 1, "")
+}
+
+func TestShortStallsAreAFaultOnlyIfFrequent(t *testing.T) {
+	for interval, expectedFactor := range map[time.Duration]float64{2 * time.Second: 0, 5 * time.Second: 1} {
+		tier := newTestTier(10)
+		for range 4 {
+			tier.run(interval)
+			tier.pause(500*time.Millisecond, tier.relays[0])
+		}
+		tier.relays[0].requireFactor(t, expectedFactor, "")
+	}
 }
 
 func TestEmptiedRelaySeesItsCPUFallAgain(t *testing.T) {
