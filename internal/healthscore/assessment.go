@@ -16,8 +16,8 @@ const (
 	// maxPenaltyCount bounds the list in each hint.
 	maxPenaltyCount = 256
 
-	// A relay is avoided as a fallback and a parent while its factor is below AvoidedFactor.
-	AvoidedFactor = 0.5
+	// A relay is the last choice as a fallback and a parent while its factor is below DemotionFactor.
+	DemotionFactor = 0.5
 	// From RelapseLevel a relay gives up its slots and its sellers.
 	RelapseLevel = 1.5
 	// From ReplacementLevel a cloud relay is replaced.

@@ -37,7 +37,7 @@ func (t *Tracker) addPenalties(input *placement.Input) {
 		session := t.sessions[relay.ID]
 		if health := session.Report.Health; health != nil {
 			relay.FaultLevel = health.Level
-			relay.IsPenalized = t.assessment.GetFactor(session.getScoredRelay()) < healthscore.AvoidedFactor
+			relay.IsPenalized = t.assessment.GetFactor(session.getScoredRelay()) < healthscore.DemotionFactor
 		}
 		if relay.Preference != placement.Central || relay.Condition < placement.Unconfirmed {
 			continue
@@ -54,6 +54,6 @@ func (t *Tracker) addPenalties(input *placement.Input) {
 func (t *Tracker) ShouldReplace(session *Session) bool {
 	health := session.Report.Health
 	hasRelapses := health != nil && health.Level >= healthscore.ReplacementLevel
-	isAvoided := t.assessment.GetFactor(session.getScoredRelay()) < healthscore.AvoidedFactor
-	return session.node.Tier == topology.TierCloud && hasRelapses && isAvoided
+	isDemoted := t.assessment.GetFactor(session.getScoredRelay()) < healthscore.DemotionFactor
+	return session.node.Tier == topology.TierCloud && hasRelapses && isDemoted
 }

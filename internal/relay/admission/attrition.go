@@ -15,7 +15,7 @@ import (
 func (c *Controller) sumOutsideReserve(loads *topology.Loads) float64 {
 	rate := loads.Refill - loads.ReserveUsed
 	for _, p := range c.cluster.peers {
-		if !isCentral(p.Node) && !p.isAvoided() {
+		if !isCentral(p.Node) && !p.isDemoted() {
 			rate += p.getReserve()
 		}
 	}
@@ -32,7 +32,7 @@ func (c *Controller) sumOutsideReserve(loads *topology.Loads) float64 {
 // need that capacity when one of them stalls.
 func (c *Controller) isDisplacedByAttrition(request *ViewerRequest) bool {
 	isLeft := func(p *peer) bool { return computeTag(p.hash) == request.Previous }
-	isOtherFailure := func(p *peer) bool { return p.isAvoided() && !isCentral(p.Node) && !isLeft(p) }
+	isOtherFailure := func(p *peer) bool { return p.isDemoted() && !isCentral(p.Node) && !isLeft(p) }
 	if !slices.ContainsFunc(c.cluster.penalized, isOtherFailure) {
 		return false
 	}
@@ -49,7 +49,7 @@ func (c *Controller) isDisplacedByAttrition(request *ViewerRequest) bool {
 func (c *Controller) hasFailedViewer(left *peer, request *ViewerRequest) bool {
 	if request.Handoff == wire.HandoffOverload {
 		hasLostCapacity := !slices.Contains(c.cluster.withheld.peers, left)
-		return left.isAvoided() && hasLostCapacity
+		return left.isDemoted() && hasLostCapacity
 	}
 	if !c.hasLostRelay(&request.Client) || request.Evidence == NoEvidence {
 		return false
@@ -57,13 +57,13 @@ func (c *Controller) hasFailedViewer(left *peer, request *ViewerRequest) bool {
 	// One viewer alone may have a path that fails. When many have, they leave this relay as fast as they arrive.
 	history := &c.loss.failovers
 	namedCount := float64(history.all.counts[request.Previous]) - history.countCancelled()
-	return namedCount > 1 || left.isAvoided() && namedCount > 0
+	return namedCount > 1 || left.isDemoted() && namedCount > 0
 }
 
 // getParentExcess returns the rate of the viewers that must leave a central relay while another has a penalty. At that
 // one's next stall its subscribers come here, and each serves many viewers.
 func (c *Controller) getParentExcess() float64 {
-	isSlowParent := func(p *peer) bool { return isCentral(p.Node) && p.isAvoided() }
+	isSlowParent := func(p *peer) bool { return isCentral(p.Node) && p.isDemoted() }
 	if !isCentral(&c.self) || !slices.ContainsFunc(c.cluster.penalized, isSlowParent) {
 		return 0
 	}

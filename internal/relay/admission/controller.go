@@ -100,7 +100,7 @@ func NewController(self topology.Node, settings Settings, seed uint64) *Controll
 	}
 	c.gatherWeights = gatherWeights{}
 	c.health.monitor = healthscore.NewMonitor(TickInterval)
-	c.health.avoidedIDs.Store(&IDSet{})
+	c.health.demotedIDs.Store(&IDSet{})
 	return c
 }
 

@@ -11,8 +11,8 @@ const (
 	FallbackCount = 3
 	// fallbackCoverage is how many times its own link a region's reserves must hold for all first fallbacks to be in it.
 	fallbackCoverage = 1.5
-	// rankAvoided is behind every rank that failure domains give.
-	rankAvoided = 100
+	// rankDemoted is behind every rank that failure domains give.
+	rankDemoted = 100
 	// minFallbackFactor keeps a penalized relay in the pools, for a cluster that has no other.
 	minFallbackFactor = 0.001
 )
@@ -29,8 +29,8 @@ func (l *fallbackList) rankCandidate(candidate *peer) int {
 	switch {
 	case slices.Contains(l.nodes, candidate.Node):
 		return rankIneligible
-	case candidate.isAvoided():
-		return rankAvoided
+	case candidate.isDemoted():
+		return rankDemoted
 	case len(l.nodes) > 0:
 		// An earlier fallback weighs more than self, so that the fallbacks span domains by themselves.
 		return 2*candidate.CountSharedRisks(l.nodes...) + candidate.CountSharedRisks(l.self)
@@ -79,7 +79,7 @@ func (c *Controller) PickGatewayFallbacks() []string {
 	defer c.mutex.Unlock()
 	list := &fallbackList{self: &c.self}
 	rankIndependent := func(candidate *peer) int {
-		if candidate.CountSharedRisks(&c.self) > 0 || candidate.isAvoided() {
+		if candidate.CountSharedRisks(&c.self) > 0 || candidate.isDemoted() {
 			return rankIneligible
 		}
 		return 0
@@ -95,7 +95,7 @@ func (c *Controller) completeFallbacks(list *fallbackList) []string {
 	k := &c.cluster
 	if c.random.Float64()*fallbackCoverage*c.self.EgressRate < k.regionFallbacks.getTotal() {
 		rankNear := func(candidate *peer) int {
-			if candidate.SharesRack(&c.self) || candidate.isAvoided() {
+			if candidate.SharesRack(&c.self) || candidate.isDemoted() {
 				return rankIneligible
 			}
 			return 0
@@ -116,9 +116,9 @@ func isCentral(node *topology.Node) bool { return node.Tier == topology.TierCent
 // link that the whole site shares, so those are named only if the healthy others are too few, or in one failure domain.
 func (k *cluster) indexFallbacks() {
 	outsideCount := 0
-	hasHealthyPeer := slices.ContainsFunc(k.peers, func(p *peer) bool { return !p.isAvoided() })
+	hasHealthyPeer := slices.ContainsFunc(k.peers, func(p *peer) bool { return !p.isDemoted() })
 	for _, p := range k.peers {
-		if !isCentral(p.Node) && !p.isAvoided() {
+		if !isCentral(p.Node) && !p.isDemoted() {
 			outsideCount++
 		}
 	}
@@ -135,7 +135,7 @@ func (k *cluster) indexFallbacks() {
 			}
 		}
 		k.fallbacks.add(p, weight)
-		k.fallbackURLs[p.GetResumeURL()] = !p.isAvoided() || !hasHealthyPeer
+		k.fallbackURLs[p.GetResumeURL()] = !p.isDemoted() || !hasHealthyPeer
 		if p.isRegionEdge {
 			k.regionFallbacks.add(p, weight)
 		}

@@ -38,7 +38,7 @@ type health struct {
 
 	silentParentAt time.Time             // see observeSilentParents
 	outsideReserve float64               // see sumOutsideReserve; it is current only while there are penalties
-	avoidedIDs     atomic.Pointer[IDSet] // see GetAvoidedIDs
+	demotedIDs     atomic.Pointer[IDSet] // see GetDemotedIDs
 }
 
 // observeHealth follows the ledger's Observe.
@@ -156,7 +156,7 @@ func (c *Controller) applyHealthHint(loads *topology.Loads) {
 	}
 	k.penalized = k.penalized[:0]
 	k.withheld.reset()
-	avoidedIDs := IDSet{}
+	demotedIDs := IDSet{}
 	for _, penalty := range hint.Penalties {
 		isListed = isListed || penalty.NodeID == c.self.ID
 		if p := k.peersByID[penalty.NodeID]; p != nil {
@@ -165,8 +165,8 @@ func (c *Controller) applyHealthHint(loads *topology.Loads) {
 			if !isCentral(p.Node) {
 				k.withheld.add(p, float64(penalty.WithheldRate))
 			}
-			if p.isAvoided() {
-				avoidedIDs[p.ID] = true
+			if p.isDemoted() {
+				demotedIDs[p.ID] = true
 			}
 		}
 	}
@@ -176,17 +176,17 @@ func (c *Controller) applyHealthHint(loads *topology.Loads) {
 		k.indexFallbacks()
 		k.withheld.budget, c.health.outsideReserve = k.withheld.getTotal(), c.sumOutsideReserve(loads)
 	}
-	if !maps.Equal(avoidedIDs, *c.GetAvoidedIDs()) {
-		c.health.avoidedIDs.Store(&avoidedIDs)
+	if !maps.Equal(demotedIDs, *c.GetDemotedIDs()) {
+		c.health.demotedIDs.Store(&demotedIDs)
 	}
 }
 
-// isAvoided reports whether p is named to a client only if there is no other.
-func (p *peer) isAvoided() bool { return 1-p.penaltyShare < healthscore.AvoidedFactor }
+// isDemoted reports whether p is named to a client only if there is no other.
+func (p *peer) isDemoted() bool { return 1-p.penaltyShare < healthscore.DemotionFactor }
 
-// GetAvoidedIDs returns the other relays that a penalty keeps from redundant duties. The pointer changes only with
+// GetDemotedIDs returns the other relays that a penalty keeps from redundant duties. The pointer changes only with
 // the set. It takes no lock.
-func (c *Controller) GetAvoidedIDs() *IDSet { return c.health.avoidedIDs.Load() }
+func (c *Controller) GetDemotedIDs() *IDSet { return c.health.demotedIDs.Load() }
 
 // drawWithheldTarget returns a penalized edge or cloud relay for an admitted viewer that has not fitted at the healthy
 // ones, or nil. It precedes the central tier, whose free capacity the parents need when one of them stalls.

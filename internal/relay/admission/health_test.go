@@ -20,10 +20,10 @@ func TestPenalizedPeerIsNoFallback(t *testing.T) {
 			t.Fatalf("the fallbacks are %q, expected %d without edge-1", urls, FallbackCount)
 		}
 	}
-	if relay.AreFallbacksUsable([]string{"edge-1"}) || !(*relay.GetAvoidedIDs())["edge-1"] {
+	if relay.AreFallbacksUsable([]string{"edge-1"}) || !(*relay.GetDemotedIDs())["edge-1"] {
 		t.Error("edge-1 stays in use as a fallback or holder")
 	}
-	if c.tick(); !relay.AreFallbacksUsable([]string{"edge-1"}) || len(*relay.GetAvoidedIDs()) > 0 {
+	if c.tick(); !relay.AreFallbacksUsable([]string{"edge-1"}) || len(*relay.GetDemotedIDs()) > 0 {
 		t.Error("edge-1 is avoided after its penalty")
 	}
 }

@@ -52,7 +52,7 @@ type Duties struct {
 		IsIsolated() bool
 		DeclinesMoves() bool
 		ListUnhealthySources() []string
-		SetAvoidedIDs(map[string]bool)
+		SetDemotedIDs(map[string]bool)
 	}
 	// Table is where a draining relay follows the streams of timed-out broadcasters.
 	Table *live.Table

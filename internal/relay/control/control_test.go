@@ -93,7 +93,7 @@ func (testGateway) JudgeInput(time.Time) bool                        { return fa
 func (testUpstream) Observe(upstream.Observations)                   {}
 func (testUpstream) SetView(*topology.View)                          {}
 func (testUpstream) ListUnhealthySources() []string                  { return nil }
-func (testUpstream) SetAvoidedIDs(map[string]bool)                   {}
+func (testUpstream) SetDemotedIDs(map[string]bool)                   {}
 func (u testUpstream) DeclinesMoves() bool                           { return u.isUnsteady }
 func (u testUpstream) IsIsolated() bool                              { return u.isIsolated }
 

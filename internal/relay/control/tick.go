@@ -48,7 +48,7 @@ func (c *Core) Tick(now time.Time, observed *Observations) ledger.Estimates {
 		c.ReportNow()
 	}
 
-	c.Upstream.SetAvoidedIDs(*c.Admission.GetAvoidedIDs())
+	c.Upstream.SetDemotedIDs(*c.Admission.GetDemotedIDs())
 	c.Admission.SetSilentPeers(c.Upstream.ListUnhealthySources())
 	isLeaving := isDraining || c.state == topology.StateSealed
 	if c.Admission.HasCapacityForUpgrades() {

@@ -65,7 +65,7 @@ func (p *pool) draw(seed uint64, holders ...*topology.Node) (best *topology.Node
 // on the view, the penalties and the session, so every relay gives a player the same pathways until those change.
 type relayIndex struct {
 	view       *topology.View
-	avoidedIDs *admission.IDSet // these hold no new playlists
+	demotedIDs *admission.IDSet // these hold no new playlists
 	// Every relay, by formatNodeHash and by both of its base URLs.
 	nodesByHash, nodesByURL map[string]*topology.Node
 
@@ -74,9 +74,9 @@ type relayIndex struct {
 	regions      map[string]*pool
 }
 
-func newRelayIndex(view *topology.View, avoidedIDs *admission.IDSet) *relayIndex {
+func newRelayIndex(view *topology.View, demotedIDs *admission.IDSet) *relayIndex {
 	r := &relayIndex{
-		view: view, avoidedIDs: avoidedIDs, regions: map[string]*pool{},
+		view: view, demotedIDs: demotedIDs, regions: map[string]*pool{},
 		nodesByHash: map[string]*topology.Node{}, nodesByURL: map[string]*topology.Node{},
 	}
 	if view == nil {
@@ -92,7 +92,7 @@ func newRelayIndex(view *topology.View, avoidedIDs *admission.IDSet) *relayIndex
 			continue
 		}
 		r.nodesByURL[node.PublicURL], r.nodesByURL[node.GetResumeURL()] = node, node
-		if r.isAvoided(node) {
+		if r.isDemoted(node) {
 			continue
 		}
 		if node.Tier != topology.TierCloud {
@@ -108,9 +108,9 @@ func newRelayIndex(view *topology.View, avoidedIDs *admission.IDSet) *relayIndex
 }
 
 func (s *Server) getRelayIndex() *relayIndex {
-	view, avoidedIDs, current := s.GetView(), s.Admission.GetAvoidedIDs(), s.relayIndex.Load()
-	if current == nil || current.view != view || current.avoidedIDs != avoidedIDs {
-		current = newRelayIndex(view, avoidedIDs)
+	view, demotedIDs, current := s.GetView(), s.Admission.GetDemotedIDs(), s.relayIndex.Load()
+	if current == nil || current.view != view || current.demotedIDs != demotedIDs {
+		current = newRelayIndex(view, demotedIDs)
 		s.relayIndex.Store(current)
 	}
 	return current
@@ -130,7 +130,7 @@ func formatHolders(nodes []*topology.Node) string {
 	return strings.Join(hashes, holderSeparator)
 }
 
-func (r *relayIndex) isAvoided(node *topology.Node) bool { return (*r.avoidedIDs)[node.ID] }
+func (r *relayIndex) isDemoted(node *topology.Node) bool { return (*r.demotedIDs)[node.ID] }
 
 // isUsable and isDraining take a node of an earlier view.
 func (r *relayIndex) isUsable(node *topology.Node) bool {

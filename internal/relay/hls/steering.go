@@ -77,7 +77,7 @@ func (r *relayIndex) buildManifest(
 	if current == nil {
 		currentID, current = listedIDs[0], r.nodesByHash[listedIDs[0]]
 	}
-	nodes := slices.DeleteFunc(r.findUsable(request.holders, current), r.isAvoided)
+	nodes := slices.DeleteFunc(r.findUsable(request.holders, current), r.isDemoted)
 	if current != nil && current.IsUsable() {
 		nodes = slices.Insert(nodes, 0, current)
 	}

@@ -24,14 +24,14 @@ func (r *Router) blameLateParents(now time.Time) {
 }
 
 func (s *Source) isPenalized(now time.Time) bool {
-	return s.isAvoided || s.score.GetRemainingShare(now) > maxRemainingShare
+	return s.isDemoted || s.score.GetRemainingShare(now) > maxRemainingShare
 }
 
-// SetAvoidedIDs names the relays that have a penalty by their own scores. ids must not be modified afterwards.
-func (r *Router) SetAvoidedIDs(ids map[string]bool) {
+// SetDemotedIDs names the relays that have a penalty by their own scores. ids must not be modified afterwards.
+func (r *Router) SetDemotedIDs(ids map[string]bool) {
 	r.queueEvent(func(time.Time) {
 		for _, source := range r.sources {
-			source.isAvoided = ids[source.Node.ID]
+			source.isDemoted = ids[source.Node.ID]
 		}
 	})
 }
@@ -39,7 +39,7 @@ func (r *Router) SetAvoidedIDs(ids map[string]bool) {
 // removeStalling leaves a minority of parents with a penalty for stalls out of sources. Their backlog after each stall
 // would look like a queue on the shared link, and keep routes at the next parent that stalls.
 func removeStalling(sources []*Source, now time.Time) []*Source {
-	isStalling := func(source *Source) bool { return source.isAvoided || source.hasStalled && source.isPenalized(now) }
+	isStalling := func(source *Source) bool { return source.isDemoted || source.hasStalled && source.isPenalized(now) }
 	if !slices.ContainsFunc(sources, isStalling) {
 		return sources
 	}
