@@ -21,6 +21,9 @@ const (
 	failoverPeriod = 3 * time.Second
 	// maxReportedTagCount leaves out the single failovers of clients with paths that fail.
 	maxReportedTagCount = 16
+	// Displaced viewers fill a relay that pauses to maxWithheldShare of its capacity. They arrive together and two
+	// segments behind, and must have caught up before its next pause.
+	maxWithheldShare = 0.5
 )
 
 // IDSet is an immutable set of node IDs.
@@ -126,9 +129,16 @@ func (c *Controller) reportHealth(report *topology.Report) {
 		return
 	}
 	report.ReserveFree, report.ServedWait = c.ledger.ScaleFree(report.ReserveFree), 0
-	if c.health.monitor.MayExceedFactor() {
-		report.Health.WithheldRate = max(c.getFree(ledger.PriorityResume)-report.ReserveFree, 0)
+	report.Health.WithheldRate = max(c.getWithheldFree()-report.ReserveFree, 0)
+}
+
+// getWithheldFree returns the rate that a penalized relay offers to viewers that do not fit at a healthy one.
+func (c *Controller) getWithheldFree() float64 {
+	if !c.health.monitor.MayExceedFactor() {
+		return 0
 	}
+	freeRate := c.getFree(ledger.PriorityResume)
+	return freeRate - (1-maxWithheldShare)*(c.ledger.GetReserved()+freeRate)
 }
 
 // isHealthyEnough reports whether an admitted client gains by coming here. One that its own relay still serves gains
@@ -140,11 +150,11 @@ func (c *Controller) isHealthyEnough(now time.Time, client *Client) bool {
 	case !client.isUnserved():
 		// A pause only moves a viewer once more, while an overloaded relay costs it segments.
 		isLate := client.Handoff == wire.HandoffOverload
-		return isWithinFactor && monitor.IsSteady(now) || isLate && monitor.IsBetweenPauses(now)
-	case isWithinFactor, monitor.MayExceedFactor(), c.isLastHop(*client), client.Previous == c.GetTag():
+		return isWithinFactor && monitor.IsSteady(now) || isLate && monitor.IsBetweenPauses(now) && c.getWithheldFree() > 0
+	case isWithinFactor, c.getWithheldFree() > 0, c.isLastHop(*client), client.Previous == c.GetTag():
 		return true
 	}
-	return client.Hops >= maxOutsideHops || c.cluster.resume.getTotal()+c.cluster.withheld.getTotal() == 0
+	return client.Hops > maxOutsideHops || c.cluster.resume.getTotal()+c.cluster.withheld.getTotal() == 0
 }
 
 // applyHealthHint passes loads.Health to the relay's own score, and ranks the peers by theirs.

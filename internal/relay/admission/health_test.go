@@ -36,8 +36,8 @@ func TestPausedRelayTakesResumesButNewcomersOnlyByASlowStart(t *testing.T) {
 	c.now = c.now.Add(2 * time.Second)
 	c.tick()
 	var report topology.Report
-	if relay.FillReport(&report); report.Free+report.ReserveFree > 0 || report.Health.WithheldRate < limit {
-		t.Errorf("report = %+v, expected all capacity to be withheld", report)
+	if relay.FillReport(&report); report.Free+report.ReserveFree > 0 || report.Health.WithheldRate < 0.45*limit {
+		t.Errorf("report = %+v, expected no free capacity, and half of it for displaced viewers", report)
 	}
 	if faults := relay.ListHealthFaults(); len(faults) != 1 || faults[0].Kind != topology.FaultPenalized {
 		t.Errorf("faults = %+v, expected the penalty", faults)
