@@ -17,7 +17,6 @@ One score for each relay, as in Envoy's outlier detection: a level that rises wi
 | A fall of the CPU supply counts, against the need of the last minute | An emptied relay feels no shortage, so it would never see a relapse | "Starved while late" also holds for every relay that a crowd fills to its quota |
 | A pause counts from 750 ms, and not on a relay without clients | Clients fail over from about then. Processes that start together on a busy host are often later than the 400 ms that make a relay unsteady | |
 | Failovers need the relay's own departures too | A ticket names its relay by 12 bits, so 18% of 800 relays share a name with another | |
-| A refusal of one subscription (`route.avoidUntil`) stays outside the score | It concerns one stream, and comes from a parent that is full or fenced, not faulty | |
 
 ## The score alone made it worse
 
@@ -45,3 +44,31 @@ What was left after that:
 - **The backlog of a parent after its pause looked like congestion,** so the next parent that stalled was neither blamed nor left. Parents with a penalty for stalls no longer count as evidence of a shared queue.
   Leaving out those that had only been late hid real congestion, which `TestOneQueueingParentLosesItsStreamsAndTwoDoNot` showed.
 - **Viewers that lost their own network penalized their edges,** 10 of 16 when half of them did. Such viewers arrive at a relay as fast as they leave it, so arrivals now cancel failovers.
+- **The first relay with withheld capacity got a whole edge's viewers in one second,** and had not caught up at its next pause. Filling it only to half took the misses from 56 to 0 with a fifth of the edges pausing, and from 77 to 2 with 30% (deterministic).
+- **A host that starved all of its relays** (a void run of `hall-loss`, with 13 to 32% of its CPU stolen) hit the central relays seconds apart, so the fault was not seen as shared, and up to 520 slots moved in 10 s. Relays that still have a penalty now count towards a shared fault.
+
+## Against the share of slow machines
+
+The cluster and the audience of `slow-machines`, for 80 s. From 35 s on, a share of the 50 edges pauses for 1.6 s, six times and 6 s apart. One deterministic run each, of seed 1.
+"Before" is the commit before the failure domains and the scores. Goodput is against the demand at the requested renditions, from 35 to 75 s, of which the full links carry about 0.80.
+An ideal system misses nothing, and keeps at least the goodput of the healthy edges.
+
+| Slow | Misses: before | now | Reach: before | now | Goodput: before | now | ideal, at least | Lowered now |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 2% | 0 | 0 | 0.997 | 0.997 | 0.804 | 0.798 | 0.79 | 0 |
+| 10% | 61 | 0 | 0.990 | 0.975 | 0.801 | 0.759 | 0.72 | 420 |
+| 20% | 627 | 0 | 0.962 | 0.925 | 0.775 | 0.700 | 0.64 | 1,202 |
+| 30% | 2,545 | 2 | 0.938 | 0.925 | 0.756 | 0.644 | 0.56 | 2,007 |
+
+No run dropped a session. The cost is goodput, 5% of it at 10% slow and 15% at 30%: the slow edges stay empty, where before they carried viewers between their pauses and made some of them miss.
+Newcomers also wait while lowered viewers are restored.
+
+## What the score replaces
+
+| Before | Now |
+| --- | --- |
+| `Ledger.IsSteady`, which admission asked | Deleted. The monitor's score answers |
+| `Source.troubledAt` | Deleted. Each source has a score, and `Source.isSteady` is that score of a healthy link |
+| `route.isAvoided` | Stays. It is one stream's backoff after a refusal by a parent that is full or fenced, which says nothing of that parent's health |
+| `recovery.isUnsteady`, `Router.IsSteady` | Stay. They describe the link that many nodes share, for which no node is to blame |
+| `linkEstimator.ignoreUntil` | Stays. It only discards the samples of a time in which the process did not run |

@@ -11,7 +11,8 @@ import (
 const (
 	// MaxEjectedShare of a tier's link rate is the most that penalties take out of use.
 	MaxEjectedShare = 0.35
-	// A fault is shared if over half of a tier's relays, and at least two, have one within sharedFaultWindow.
+	// A fault is shared if over half of a tier's relays, and at least two, have one within sharedFaultWindow,
+	// or still have a penalty. A host that starves all of its relays does not hit them in the same seconds.
 	sharedFaultWindow = 4 * time.Second
 	// maxPenaltyCount bounds the list in each hint.
 	maxPenaltyCount = 256
@@ -61,7 +62,7 @@ func Assess(relays []Relay) Assessment {
 		totals.linkRate += relay.Node.EgressRate
 		if health := relay.Report.Health; health != nil {
 			totals.ejectedRate += (1 - health.Factor) * relay.Node.EgressRate
-			if health.HasRecentFault {
+			if health.HasRecentFault || health.Factor < 1 {
 				totals.faultCount++
 			}
 		}

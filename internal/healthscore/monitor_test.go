@@ -167,10 +167,18 @@ func TestSharedFaultBlamesNobody(t *testing.T) {
 	}
 }
 
+func TestFaultsThatSpreadOverMostRelaysBlameNoFurtherOne(t *testing.T) {
+	tier := newTestTier(10)
+	tier.pause(2*time.Second, tier.relays[:4]...)
+	tier.run(sharedFaultWindow)
+	tier.pause(time.Second, tier.relays[4:6]...)
+	tier.relays[4].requireFactor(t, 1, "")
+}
+
 func TestPenaltiesTakeABoundedShareOfATier(t *testing.T) {
 	tier := newTestTier(10)
 	for round := range 20 {
-		tier.pause(2*time.Second, tier.relays[round%2*4:][:4]...)
+		tier.pause(2*time.Second, tier.relays[:5]...)
 		tier.run(3 * time.Second)
 		totalFactor := 0.0
 		for _, r := range tier.relays {
