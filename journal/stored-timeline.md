@@ -51,3 +51,20 @@ Comparing only neighbouring segments fails, because most stalls begin inside a s
 A skipped run of segments could take no number at all. It takes one, for 0.3 s of filler, since every loss must be marked.
 
 `TestRelaysAgreeWhateverTheBroadcasterStates` runs the writer against real windows with random numbers, clocks, pauses, stalls, skips and changes of gateway.
+
+## Measured against 0001eadc
+
+ffmpeg sent RTMP through a proxy that held its bytes, and two edges were polled. One run each. Neither release answered 410 or added a discontinuity.
+
+| The proxy, and the keyframe interval | Filler, s: 0001eadc | Now | Largest overlap of dates, s: 0001eadc | Now |
+| --- | --- | --- | --- | --- |
+| Holds 4 s (1 s), 7 s (2 s) or 12 s (1 s), then sends all | 1, 5, 10 | 1, 5, 10 | 0 | 0 |
+| Stays late by 3.4 s (1 s), 7 s (2 s) or 12 s (0.5 s) | 2, 7, 12.1 | 2, 7, 11.1 | 0 | 0 |
+| Stays late by 4 s (1 s), 7 s (2 s) or 12 s (4 s), and catches up 10 s later | 5, 9, 17 | 4.3, 8.3, 17.3 | 1.0 | 0.3 |
+
+The edges listed different URIs under 2 to 4 numbers in three of these 18 runs: both releases at a pause of 12 s, and this one at 4 s, which three repeats did not show again. Which URIs they were was not recorded.
+
+## Show IDs
+
+A show was to get an ID that does not derive from epochs. That was not built. A grant that races an end names the ended show, and both halls, replay and the directory must each derive the next ID alone; see [shows](shows.md).
+A counter would have to be read from the previous show's records, which a refilling hall and an added shard lack, and a restored directory would have to continue it. Epochs already have those guarantees. With ranges, IDs jump by 256, which breaks nothing.

@@ -49,6 +49,11 @@ func (m *multivariant) buildResponse() *response {
 	return answer
 }
 
+// RenderVariants returns a multivariant playlist with one pathway. formatURL takes the index of a rendition.
+func RenderVariants(renditions []segment.Rendition, formatURL func(variant int) string) []byte {
+	return (&multivariant{renditions: renditions, pathways: []pathway{{formatURL: formatURL}}}).render()
+}
+
 func (m *multivariant) render() []byte {
 	buffer := []byte("#EXTM3U\n#EXT-X-VERSION:7\n")
 	isRedundant := len(m.pathways) > 1

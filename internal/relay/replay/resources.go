@@ -1,19 +1,15 @@
 package replay
 
 import (
-	"cmp"
+	"context"
 	"encoding/json"
-	"fmt"
 	"math"
 	"net/http"
-	"net/url"
 	"slices"
 	"strconv"
 	"strings"
 
-	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/media"
-	"github.com/vokalo-live/vokalo/internal/media/playlist"
 	"github.com/vokalo-live/vokalo/internal/origin/history"
 	"github.com/vokalo-live/vokalo/internal/relay/hls"
 	"github.com/vokalo-live/vokalo/internal/segment"
@@ -51,8 +47,14 @@ func serveListing(e *exchange) error {
 }
 
 // readSegment returns nil for a segment that is not stored.
-func (e *exchange) readSegment(sequence segment.Sequence, rendition int) (stored *segment.Segment, err error) {
-	err = e.archive.readRanges(e.Context(), []selection{{sequence, sequence, rendition}}, true, func(s *segment.Segment) error {
+func (e *exchange) readSegment(sequence segment.Sequence, rendition int) (*segment.Segment, error) {
+	return e.archive.readSegment(e.Context(), sequence, rendition)
+}
+
+func (a *archive) readSegment(
+	ctx context.Context, sequence segment.Sequence, rendition int,
+) (stored *segment.Segment, err error) {
+	err = a.readRange(ctx, selection{sequence, sequence, rendition}, true, func(s *segment.Segment) error {
 		stored = s
 		return nil
 	})
@@ -68,6 +70,7 @@ func serveFile(e *exchange) error {
 	if err != nil {
 		return err
 	}
+	e.output.setShow(e.showID)
 	files := splitFiles(show)
 	e.output.response.Header().Set(FileCountHeader, strconv.Itoa(len(files)))
 	index, err := parseNumber("file", e.URL.Query().Get("file"), 0, uint32(len(files)-1))
@@ -104,55 +107,6 @@ func serveFile(e *exchange) error {
 	return err
 }
 
-// servePlaylist answers with absolute URLs that carry the request's token, so that the playlist can be saved and played.
-func servePlaylist(e *exchange) error {
-	show, err := e.resolveShow(maxPlaylistSegmentCount)
-	if err != nil {
-		return err
-	}
-	r := show[0].selection
-	ranges, m, err := e.extendToKeyframe(r)
-	if err != nil {
-		return err
-	} else if m.init != "" { // a playlist's segments are whole, and a decoder is reset where their audio format changes
-		ranges = []selection{r}
-	}
-	discontinuous := map[uint32]bool{} // by epoch
-	for _, epoch := range show[1:] {
-		ranges, discontinuous[epoch.first.Epoch()] = append(ranges, epoch.selection), !epoch.isContinuation
-	}
-	entries, err := e.archive.readTimeline(e.Context(), ranges)
-	if err != nil {
-		return err
-	}
-	query := "?token=" + url.QueryEscape(auth.GetRequestToken(e.Request))
-	buffer := []byte(playlist.Header + "#EXT-X-PLAYLIST-TYPE:VOD\n")
-	var previous segment.Sequence
-	err = e.archive.readRanges(e.Context(), ranges, false, func(stored *segment.Segment) error {
-		base, index := fmt.Sprintf("%s%s/%d/%d/", e.publicURL, FormatListPath(e.archive.stream), stored.Sequence.Epoch(), stored.Rendition), stored.Sequence.Index()
-		isSameEpoch := stored.Sequence.Epoch() == previous.Epoch()
-		needsMap := previous == 0 || !isSameEpoch && discontinuous[stored.Sequence.Epoch()]
-		if previous != 0 && (needsMap || isSameEpoch && stored.Sequence != previous+1) {
-			buffer = append(buffer, "#EXT-X-DISCONTINUITY\n"...)
-		}
-		if needsMap {
-			buffer = fmt.Appendf(buffer, "#EXT-X-MAP:URI=\"%s%d%s%s\"\n", base, index, initSuffix, query)
-		}
-		previous = stored.Sequence
-		buffer = playlist.AppendSegmentTags(buffer, getDate(entries[stored.Sequence.Epoch()], stored), stored.Duration)
-		buffer = fmt.Appendf(buffer, "%s%d%s%s\n", base, index, segmentSuffix, query)
-		return nil
-	})
-	if err != nil {
-		return err
-	} else if previous == 0 {
-		return newEmptyRangeRefusal(r)
-	}
-	e.output.setContentType(hls.PlaylistType)
-	_, err = e.output.Write(append(buffer, "#EXT-X-ENDLIST\n"...))
-	return err
-}
-
 // serveSegment serves INDEX.m4s, a segment's fragments, and INDEX.mp4, the initialization boxes of that segment.
 func serveSegment(e *exchange) error {
 	name := e.PathValue("name")
@@ -167,11 +121,9 @@ func serveSegment(e *exchange) error {
 		return newRefusal(wire.CodeBadRequest, "the path does not end in EPOCH/RENDITION/INDEX%s or %s, as in a replay playlist", segmentSuffix, initSuffix)
 	}
 	sequence := segment.NewSequence(uint32(epoch), uint32(index))
-	stored, err := e.readSegment(sequence, int(rendition))
+	stored, err := e.output.server.fetchSegment(e.Context(), segmentKey{e.archive.stream, sequence, int(rendition)})
 	if err != nil {
 		return err
-	} else if stored == nil {
-		return cmp.Or[error](e.archive.checkStored(e.Context(), sequence.Epoch()), newRefusal(wire.CodeNotFound, "segment %v is not stored", sequence))
 	}
 	payload, err := media.ParsePayload(stored.Payload)
 	if err != nil {
@@ -181,7 +133,9 @@ func serveSegment(e *exchange) error {
 	if isInit {
 		body = payload.Init
 	}
-	e.output.setContentType(hls.MediaType)
-	e.serveBytes(body)
-	return nil
+	return e.output.reserveBacklog(len(body), func() error {
+		e.output.setContentType(hls.MediaType)
+		e.serveBytes(body)
+		return nil
+	})
 }

@@ -71,6 +71,7 @@ func (e *exchange) resolveSelection(maxSegmentCount uint32) (selection, error) {
 	if err != nil {
 		return selection{}, err
 	}
+	e.renditions = trimmed[0].Broadcast.Renditions
 	return selectRange(&trimmed[0], e.URL.Query(), maxSegmentCount)
 }
 

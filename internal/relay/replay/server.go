@@ -22,6 +22,7 @@ import (
 const (
 	// Requests beyond these counts wait for slotTimeout and are then refused. Downloads and
 	// playlists are counted apart, so that long ones cannot lock out the segments of VOD players.
+	// Requests that share a read of the halls count as one.
 	maxLongRequestCount  = 8
 	maxShortRequestCount = 16
 	slotTimeout          = time.Second
@@ -46,6 +47,12 @@ type Server struct {
 	reads                 *readLimiter
 	longSlots, shortSlots chan struct{}
 	indexes               indexCache
+	cache                 segmentCache
+	segmentReads          batchGroup[segmentKey, *segment.Segment]
+	epochChecks           batchGroup[recordingKey, bool]
+	playlistReads         batchGroup[string, sharedPlaylist]
+	backlog               writeBacklog
+	writeTurn             chan struct{} // orders the writers that wait for limiter
 	listShards            func(stream string) []storedShard
 }
 
@@ -55,6 +62,7 @@ func NewServer(options Options) *Server {
 	return &Server{
 		Options: options, limiter: budget.NewLimiter(minRate), reads: newReadLimiter(options.GetSpareRate), listShards: origins.listShards,
 		longSlots: make(chan struct{}, maxLongRequestCount), shortSlots: make(chan struct{}, maxShortRequestCount),
+		writeTurn: make(chan struct{}, 1),
 	}
 }
 
@@ -63,9 +71,10 @@ func FormatListPath(stream string) string { return "/v1/streams/" + stream + "/b
 
 // Resources of a broadcast, and the name that stands for the newest epoch.
 const (
-	FileName     = "video.mp4"
-	PlaylistName = "index.m3u8"
-	LatestEpoch  = "latest"
+	FileName         = "video.mp4"
+	PlaylistName     = "index.m3u8"
+	MultivariantName = "renditions.m3u8"
+	LatestEpoch      = "latest"
 	// ShowPrefix and a show's ID stand for all of that show's epochs.
 	ShowPrefix = "show-"
 )
@@ -81,8 +90,9 @@ func (s *Server) AddRoutes(mux *http.ServeMux) {
 	prefix := "GET " + FormatListPath("{stream}")
 	mux.Handle(prefix, s.newHandler(s.shortSlots, serveListing))
 	mux.Handle(prefix+"/{epoch}/"+FileName, s.newHandler(s.longSlots, serveFile))
-	mux.Handle(prefix+"/{epoch}/"+PlaylistName, s.newHandler(s.longSlots, servePlaylist))
-	mux.Handle(prefix+"/{epoch}/{rendition}/{name}", s.newHandler(s.shortSlots, serveSegment))
+	mux.Handle(prefix+"/{epoch}/"+PlaylistName, s.newHandler(nil, servePlaylist))
+	mux.Handle(prefix+"/{epoch}/"+MultivariantName, s.newHandler(nil, serveMultivariant))
+	mux.Handle(prefix+"/{epoch}/{rendition}/{name}", s.newHandler(nil, serveSegment))
 }
 
 // exchange is one authorised request.
@@ -91,26 +101,35 @@ type exchange struct {
 	archive   *archive
 	output    *pacedWriter
 	publicURL string
+	// resolveShow sets showID, unless it is not known, and the renditions of the last epoch that it selects.
+	showID     uint32
+	renditions []segment.Rendition
 }
 
 func newRefusal(code, format string, arguments ...any) *wire.Refusal {
 	return &wire.Refusal{Code: code, Message: fmt.Sprintf(format, arguments...)}
 }
 
+func (s *Server) newArchive(stream string) *archive {
+	return &archive{stream: stream, shards: s.listShards(stream), reads: s.reads, timelineEpochs: map[uint32]bool{}}
+}
+
+// newHandler holds one of slots during serve. If slots is nil, serve takes one for its shared reads.
 func (s *Server) newHandler(slots chan struct{}, serve func(*exchange) error) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		stream := r.PathValue("stream")
 		output := &pacedWriter{server: s, ctx: r.Context(), response: w}
 		w.Header().Set("Access-Control-Expose-Headers", "Retry-After, Content-Range, "+FileCountHeader+", "+ShowHeader)
 		w.Header().Set("Cache-Control", "no-store")
-		err := s.admitRequest(r, stream, slots)
-		if err == nil {
-			defer func() { <-slots }()
-			r = r.WithContext(history.WithReplayToken(r.Context(), auth.GetRequestToken(r)))
-			stored := &archive{
-				stream: stream, shards: s.listShards(stream), reads: s.reads, timelineEpochs: map[uint32]bool{},
+		err := s.admitRequest(r, stream)
+		if err == nil && slots != nil {
+			if err = takeSlot(r.Context(), slots); err == nil {
+				defer func() { <-slots }()
 			}
-			err = serve(&exchange{Request: r, archive: stored, output: output, publicURL: s.PublicURL})
+		}
+		if err == nil {
+			r = r.WithContext(history.WithReplayToken(r.Context(), auth.GetRequestToken(r)))
+			err = serve(&exchange{Request: r, archive: s.newArchive(stream), output: output, publicURL: s.PublicURL})
 		}
 		var refusal *wire.Refusal
 		switch {
@@ -127,8 +146,8 @@ func (s *Server) newHandler(slots chan struct{}, serve func(*exchange) error) ht
 	})
 }
 
-// admitRequest takes one of slots. It needs a replay token even where live streams are public.
-func (s *Server) admitRequest(r *http.Request, stream string, slots chan struct{}) error {
+// admitRequest needs a replay token even where live streams are public.
+func (s *Server) admitRequest(r *http.Request, stream string) error {
 	if err := segment.ValidateStreamName(stream); err != nil {
 		return newRefusal(wire.CodeBadRequest, "%v", err)
 	}
@@ -138,7 +157,11 @@ func (s *Server) admitRequest(r *http.Request, stream string, slots chan struct{
 	if s.GetSpareRate() < minRate {
 		return errors.New("this relay is starting, draining or full of live traffic")
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), slotTimeout)
+	return nil
+}
+
+func takeSlot(ctx context.Context, slots chan struct{}) error {
+	ctx, cancel := context.WithTimeout(ctx, slotTimeout)
 	defer cancel()
 	select {
 	case slots <- struct{}{}:

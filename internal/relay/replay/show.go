@@ -2,7 +2,6 @@ package replay
 
 import (
 	"bytes"
-	"fmt"
 	"math"
 	"net/url"
 	"slices"
@@ -55,12 +54,11 @@ func (e *exchange) resolveShow(maxSegmentCount uint32) ([]showEpoch, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(broadcasts) > 0 && broadcasts[0].Show != 0 {
-		e.output.response.Header().Set(ShowHeader, fmt.Sprint(broadcasts[0].Show))
-	}
+	e.showID = broadcasts[0].Show
 	if broadcasts, err = e.trimToDates(broadcasts); err != nil {
 		return nil, err
 	}
+	e.renditions = broadcasts[len(broadcasts)-1].Broadcast.Renditions
 	// Renditions are named by picture size, so an epoch without the requested name gives the one at the same index.
 	renditionIndex := math.MaxInt
 	if name := query.Get("rendition"); name != "" {
