@@ -46,7 +46,9 @@ An entry has its capture on the cluster's clock, the one that tickets use. The f
 ## Pauses and backlogs
 
 The encoder knew its own clock; the gateway sees only arrivals and capture times. It models the filler: it keeps the last segment that every relay must have listed, and at each keyframe compares the free numbers with the filler that could be due.
-Comparing only neighbouring segments fails, because most stalls begin inside a segment. A stall that ends in a burst needs no entry, so without a step in the capture times the writer waits 0.6 s before it takes a silence for a pause.
+Comparing only neighbouring segments fails, because most stalls begin inside a segment. A stall that ends in a burst needs no entry, so without a step in the capture times the writer waits 1.2 s before it takes a silence for a pause.
+
+The encoder's own statement of a pause was deleted and then restored: without it, a relay of 0001eadc answers 410 after a pause during an upgrade. The writer adopts it, so both releases agree. It can go with the next release.
 
 A skipped run of segments could take no number at all. It takes one, for 0.3 s of filler, since every loss must be marked.
 

@@ -64,6 +64,16 @@ func SetNumbers(part []byte, numbers Numbers) error {
 // pauseSize is the bytes of Payload.Pause, which follows the segment box's version.
 const pauseSize = 3
 
+// SetPause overwrites Payload.Pause in the first part of a packaged segment. The packager leaves it 0.
+func SetPause(part []byte, pause time.Duration) error {
+	payload, err := ParsePayload(part)
+	if err == nil {
+		seconds := uint32(min(pause/time.Second, 1<<(8*pauseSize)-1))
+		binary.BigEndian.PutUint32(part[len(payload.Init)+boxHeaderSize+len(segmentBoxID):], PayloadVersion<<24|seconds)
+	}
+	return err
+}
+
 // AppendPayloadHeader appends everything that precedes a segment's first fragment.
 func AppendPayloadHeader(buffer, init []byte, startTime time.Duration, numbers Numbers) []byte {
 	w := boxWriter{append(buffer, init...)}

@@ -33,6 +33,7 @@ func (w *Writer) choosePosition(next *Header, startedAt time.Time) (position Pos
 		return w.startTimeline(next, position, startedAt), 0
 	}
 	position, skippedCount = w.closeSkip(next, position)
+	position = w.adoptStatedPause(next, position, startedAt)
 	position = w.leaveRoomForFiller(next, position, startedAt)
 	mediaGap, captureGap := w.last.measureGapsTo(next)
 	listedGap := mediaGap + position.TimeShift - previous.TimeShift
@@ -93,6 +94,19 @@ func (w *Writer) closeSkip(next *Header, position Position) (closed Position, sk
 	position.Number = min(position.Number, previous.Number+1+uint64((gap+time.Second-1)/time.Second))
 	position.TimeShift += (gap - mediaGap).Round(time.Millisecond)
 	return position, skippedCount
+}
+
+// adoptStatedPause follows a rise of the payload's pause, as relays of release 0001eadc do, if the input was silent for
+// about that long and no entry has allowed for it yet.
+func (w *Writer) adoptStatedPause(next *Header, position Position, startedAt time.Time) Position {
+	rise, proposal := next.Pause-w.last.Pause, next.getProposal()
+	isPlausible := rise > 0 && rise <= startedAt.Sub(w.base.endedAt)+FillerTimeout
+	if isPlausible && next.Independent && proposal.Number > position.Number {
+		addedCount := min(proposal.Number-position.Number, uint64(rise/time.Second))
+		position.Number += addedCount
+		position.TimeShift += time.Duration(addedCount) * time.Second
+	}
+	return position
 }
 
 // leaveRoomForFiller moves a keyframe behind the filler that relays have listed during a pause of the input.

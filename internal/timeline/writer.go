@@ -20,9 +20,10 @@ const (
 	minPause = 3 * time.Second
 	// fillerLag is less than the time by which a playlist's filler stays behind the clock.
 	fillerLag = time.Second
-	// After minSilence without a chunk, a backlog arrives within backlogWindow. It needs no pause.
+	// After minSilence without a chunk, a backlog arrives within backlogWindow. It needs no pause. A stock encoder's
+	// relay states a pause within that time.
 	minSilence    = 2 * time.Second
-	backlogWindow = 600 * time.Millisecond
+	backlogWindow = 1200 * time.Millisecond
 	// dateTolerance is below the second by which HLS lets a date precede the end of the previous segment.
 	dateTolerance = 500 * time.Millisecond
 	// takeoverMargin leaves a number for a segment that may end until a takeover is on air.

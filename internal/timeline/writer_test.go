@@ -35,6 +35,9 @@ func (i *testInput) sendSegments(t *testing.T, count int) Position {
 			Sequence: i.next.Sequence, CaptureTime: i.now.Add(i.clockError), Duration: time.Second,
 			Payload: media.AppendPayloadHeader(nil, media.AppendInit(nil, nil), i.next.StartTime, i.next.Numbers),
 		}
+		if err := media.SetPause(sent.Payload, i.next.Pause); err != nil {
+			t.Fatal(err)
+		}
 		i.now = i.now.Add(time.Second)
 		broadcast := segment.Broadcast{Epoch: sent.Sequence.Epoch(), Format: segment.FormatFMP4}
 		i.AddChunk(i.getClock(), &broadcast, &segment.Chunk{
@@ -105,6 +108,18 @@ func TestPayloadNumbersStandOnlyIfEveryRelayCanListThem(t *testing.T) {
 		next.Inform(next.getClock(), previous.entries, &Tail{Header: previous.last, Age: 10 * time.Second})
 		if actual := next.sendSegments(t, 1); actual != expected {
 			t.Errorf("a payload with %+v gets %+v, expected %+v", proposed, actual, expected)
+		}
+	}
+}
+
+func TestStatedPauseStandsIfTheInputWasSilent(t *testing.T) {
+	for pause, expected := range map[time.Duration]time.Duration{9: 9, 7: 7, 2: 8, 3600: 8} {
+		input := newTestInput(testStart, 1, media.Numbers{Sequence: 100, Discontinuity: 1})
+		input.sendSegments(t, 5)
+		input.now, input.next.Pause = input.now.Add(9*time.Second), pause*time.Second
+		actual := input.sendSegments(t, 3)
+		if actual != (Position{Number: 107 + uint64(expected), Discontinuity: 1, TimeShift: expected * time.Second}) {
+			t.Errorf("a pause of 9 s that is stated as %d s gives %+v, expected a shift of %d s", pause, actual, expected)
 		}
 	}
 }

@@ -74,6 +74,7 @@ type Machine struct {
 	takeover     *takeover // nil unless the show is superseded
 
 	clock        captureClock
+	pauses       pauseTotal
 	needsAnchor  bool // the next segment must state its capture time
 	isStoredOnly bool // the segment that is being sent is of no use to viewers
 
@@ -228,6 +229,12 @@ func (m *Machine) startSegment(now time.Time, first *media.Chunk) error {
 	}
 	isLive, hasMoved := m.clock.startSegment(first.StartTime, now)
 	m.isStoredOnly = !isLive || m.GetBacklogDuration() > maxLiveBacklog
+	pause := m.pauses.startSegment(m.clock.advance, first.Keyframe)
+	for _, part := range first.Parts {
+		if err := media.SetPause(part, pause); err != nil {
+			return err
+		}
+	}
 	if !hasMoved && !m.needsAnchor {
 		return nil
 	}
