@@ -70,3 +70,8 @@ The edges listed different URIs under 2 to 4 numbers in three of these 18 runs: 
 
 A show was to get an ID that does not derive from epochs. That was not built. A grant that races an end names the ended show, and both halls, replay and the directory must each derive the next ID alone; see [shows](shows.md).
 A counter would have to be read from the previous show's records, which a refilling hall and an added shard lack, and a restored directory would have to continue it. Epochs already have those guarantees. With ranges, IDs jump by 256, which breaks nothing.
+
+## A bug that the property test found
+
+The writer first compared only numbers with the filler. Segments of 0.5 s take two numbers a second, so after an undated pause the numbers sufficed while the timestamps still overlapped the filler, and the window diverged.
+It now requires room in both. The test passed 3,000 cases before a longer wait for backlogs exposed this, and 18,000 after the fix.

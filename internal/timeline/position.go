@@ -109,19 +109,37 @@ func (w *Writer) adoptStatedPause(next *Header, position Position, startedAt tim
 	return position
 }
 
+// measureRoom returns the numbers and the decode time that lie between w.base and next at position. Filler before a
+// discontinuity needs no time.
+func (w *Writer) measureRoom(next *Header, position Position) (freeCount uint64, freeTime time.Duration) {
+	base := w.locate(w.base)
+	freeCount = max(position.Number, base.Number+1) - base.Number - 1
+	if position.Discontinuity != base.Discontinuity {
+		return freeCount, time.Duration(freeCount) * timing.MaxSegmentDuration
+	}
+	mediaGap, _ := w.base.measureGapsTo(next)
+	return freeCount, mediaGap + position.TimeShift - base.TimeShift
+}
+
 // leaveRoomForFiller moves a keyframe behind the filler that relays have listed during a pause of the input.
 func (w *Writer) leaveRoomForFiller(next *Header, position Position, startedAt time.Time) Position {
 	silence := startedAt.Sub(w.base.endedAt)
 	mediaGap, captureGap := w.base.measureGapsTo(next)
 	isPauseStated := captureGap-mediaGap >= time.Second
 	mayBeBacklog := !isPauseStated && w.chunkAt.Sub(w.silenceEndedAt) < backlogWindow
-	freeCount := position.Number - w.locate(w.base).Number - 1
-	fillerCount := w.base.countFiller(silence + timing.MaxSegmentDuration + arrivalMargin)
-	if !next.Independent || silence < minPause || mayBeBacklog || freeCount >= fillerCount {
+	if !next.Independent || silence < minPause || mayBeBacklog {
 		return position
 	}
+	freeCount, freeTime := w.measureRoom(next, position)
 	fillerDuration := GetFillerDuration(w.base.Duration)
-	addedCount := max(uint64((silence-fillerLag).Round(fillerDuration)/fillerDuration), fillerCount) - freeCount
+	fillerCount := w.base.countFiller(silence + timing.MaxSegmentDuration + arrivalMargin)
+	fillerTime := time.Duration(w.base.countFiller(silence+timing.MaxSegmentDuration)) * fillerDuration
+	if freeCount >= fillerCount && freeTime >= fillerTime-Tolerance {
+		return position
+	}
+	neededCount := max(uint64((silence-fillerLag).Round(fillerDuration)/fillerDuration), fillerCount)
+	// Short segments take more numbers than time, so the time can be what is missing.
+	addedCount := neededCount - min(freeCount, uint64(max(freeTime+Tolerance, 0)/fillerDuration))
 	addedTime := time.Duration(addedCount) * fillerDuration
 	if next.Sequence == w.last.Sequence+1 { // the timestamps may have advanced through the pause
 		statedGap, _ := w.last.measureGapsTo(next)

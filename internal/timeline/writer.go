@@ -148,12 +148,14 @@ func (w *Writer) locate(m *mark) Position { return w.entries.Locate(&m.Header) }
 
 // isListedEverywhere reports whether a complete segment is ahead of all filler, and decodable.
 func (w *Writer) isListedEverywhere(complete *mark) bool {
-	number, baseNumber := w.locate(complete).Number, w.locate(w.base).Number
-	isDecodable := complete.Independent || number <= baseNumber+1
 	fillerCount := w.base.countFiller(complete.arrivedAt.Sub(w.base.arrivedAt))
-	isAhead := number > baseNumber+fillerCount
-	isBaseOnTime := complete.Sequence == w.base.Sequence && fillerCount == 0
-	return complete.IsOpaque || isBaseOnTime || isDecodable && isAhead
+	if complete.IsOpaque || complete.Sequence == w.base.Sequence {
+		return complete.IsOpaque || fillerCount == 0
+	}
+	freeCount, freeTime := w.measureRoom(&complete.Header, w.locate(complete))
+	fillerTime := time.Duration(fillerCount) * GetFillerDuration(w.base.Duration)
+	isAhead := fillerCount == 0 || freeCount >= fillerCount && freeTime >= fillerTime-Tolerance
+	return isAhead && (complete.Independent || freeCount == 0)
 }
 
 // startSegment returns the entry of the segment whose capture began at startedAt, or nil if it needs none.
