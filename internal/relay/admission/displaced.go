@@ -16,6 +16,9 @@ const arrivalHoldTime = 3 * time.Second
 // lastHopShare of the link stays free for the viewers that cannot be redirected, and for HLS playlists.
 const lastHopShare = 0.01
 
+// maxSiteRestoreShare of what newcomers could take of a site's link with a known rate may go to restored viewers.
+const maxSiteRestoreShare = 0.1
+
 // beginLargeLoss keeps all free capacity for the viewers that are still to come.
 func (c *Controller) beginLargeLoss(now time.Time) {
 	c.loss.largeLossEndsAt = now.Add(largeLossTime)
@@ -38,11 +41,14 @@ func (c *Controller) renewDisplacedHold() {
 	c.ledger.SetHold(hold)
 }
 
-// mustRestoreElsewhere reports whether the site's link is too short for this relay's lowered viewers. Restoring some of
-// them here would fill that link to its estimate, while it is the only reserve that is left.
+// mustRestoreElsewhere reports whether the site's link is too short for this relay's lowered viewers. It is the reserve
+// for the next large loss, and nothing moves a restored viewer off it while edges have upgrades to make.
 func (c *Controller) mustRestoreElsewhere() bool {
-	loweredRate := c.ledger.GetViewerTotal().LoweredRate
-	return loweredRate > 0 && c.getSiteFree(ledger.PriorityBalance) < loweredRate
+	requiredRate := c.ledger.GetViewerTotal().LoweredRate
+	if c.site.GetBudget().IsKnown {
+		requiredRate /= maxSiteRestoreShare
+	}
+	return requiredRate > 0 && c.getSiteFree(ledger.PriorityBalance) < requiredRate
 }
 
 // getRestoreShortfall returns the rate for which the lowered viewers need other relays.

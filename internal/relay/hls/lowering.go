@@ -3,6 +3,7 @@ package hls
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
@@ -46,21 +47,27 @@ func (s *Server) tryLower(e *exchange) bool {
 	return true
 }
 
+// capacityTimeout is the interval of the load hints, and below the silence that any player takes for an error.
+const capacityTimeout = time.Second
+
 var noCapacityResponse = newUnavailableResponse("no relay has capacity for the session")
 
 // awaitPlacement is checkPlacement, except that refusal is nil if e must wait. After a large loss, a request for which no
-// relay has capacity is decided again after recheckInterval. That keeps its player ahead of the queue, since a few
-// errors in a row would end its session.
+// relay has capacity waits for the next load hints, and is then redirected to itself. That keeps its player ahead of
+// the queue. After an error it would try its failed holders, and after a few it would end its session.
 func (s *Server) awaitPlacement(e *exchange, now instant) (refusal *response, isPlaced bool) {
-	if e.isAwaitingCapacity && e.mayWait(now, recheckInterval) {
-		return nil, false
-	}
-	refusal = s.checkPlacement(e, now)
-	if refusal == noCapacityResponse && s.Admission.IsLargeLoss(s.Now()) && e.mayWait(now, recheckInterval) {
+	if !e.isAwaitingCapacity {
+		refusal = s.checkPlacement(e, now)
+		if refusal != noCapacityResponse || !s.Admission.IsLargeLoss(s.Now()) {
+			return refusal, refusal == nil
+		}
 		e.isAwaitingCapacity = true
+	}
+	if e.mayWait(now, capacityTimeout) {
 		return nil, false
 	}
-	return refusal, refusal == nil
+	e.hopCount = 0 // a new search
+	return e.redirectMedia("../"), false
 }
 
 // isUsableTarget reports whether further segments may be listed at node. A listed URI never changes, and a player whose
