@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/relay/ledger"
-	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 // Displaced viewers come before all added load: first those that wait, then those that were lowered.
@@ -13,7 +12,7 @@ import (
 // arrivalHoldTime after a large loss has begun, its viewers have arrived, and the hints show what they still need.
 const arrivalHoldTime = 3 * time.Second
 
-// lastHopShare of the link stays free for the viewers that cannot be redirected, and for HLS playlists.
+// lastHopShare of the link stays free for the viewers that have been redirected in vain, and for HLS playlists.
 const lastHopShare = 0.01
 
 // maxSiteRestoreShare of what newcomers could take of a site's link with a known rate may go to restored viewers.
@@ -100,15 +99,11 @@ func (c *Controller) IsLargeLoss(now time.Time) bool {
 func (c *Controller) screenInLargeLoss(
 	now time.Time, request *ViewerRequest, cost ledger.Cost,
 ) (refusal Decision, isRefused bool) {
-	hasCapacity := func(p *peer) bool { return p.reserveFree >= cost.Rate && computeTag(p.hash) != request.Previous }
-	survivor := c.cluster.resume.drawMatching(c.random, hasCapacity)
-	if survivor == nil || isCentral(survivor.Node) {
-		survivor = cmp.Or(c.drawWithheldTarget(&request.Client, cost.Rate), survivor)
-	}
-	margin := c.ledger.GetFree(ledger.PriorityLastResort)
-	hasSpareMargin := c.self.Tier != topology.TierCentral && margin > lastHopShare*c.ledger.GetLinkRate()
+	survivor := c.drawSurvivor(&request.Client, cost.Rate)
+	hasSlack := c.ledger.GetFree(ledger.PriorityLastResort) > lastHopShare*c.ledger.GetLinkRate()
+	mayUseMargin := !isCentral(&c.self) && (hasSlack || request.Hops >= maxOutsideHops)
 	switch {
-	case (survivor == nil || hasSpareMargin) && c.fitsResume(request, ledger.PriorityLastResort, cost):
+	case (survivor == nil || mayUseMargin) && c.fitsResume(request, ledger.PriorityLastResort, cost):
 		return Decision{}, false
 	case survivor != nil:
 		return Decision{Action: Redirect, URL: survivor.GetResumeURL()}, true
@@ -116,4 +111,20 @@ func (c *Controller) screenInLargeLoss(
 		return Decision{Action: Decline, RetryAfter: declineRetryAfter}, true
 	}
 	return c.enqueueDisplaced(now, queueSize{rate: cost.Rate, viewerCount: 1}), true
+}
+
+// drawSurvivor returns a relay at which rate fits according to the hints, or nil. The central relays share one link and
+// fill together, so a search that has failed at them returns to the margin of an edge.
+func (c *Controller) drawSurvivor(client *Client, rate float64) *peer {
+	isAlive := func(p *peer) bool { return computeTag(p.hash) != client.Previous && !c.loss.isSuspect(p) }
+	hasCapacity := func(p *peer) bool { return isAlive(p) && p.reserveFree >= rate }
+	survivor := c.cluster.resume.drawMatching(c.random, hasCapacity)
+	if survivor == nil || isCentral(survivor.Node) {
+		survivor = cmp.Or(c.drawWithheldTarget(client, rate), survivor)
+	}
+	isSiteFull := survivor == nil || isCentral(survivor.Node) && client.Hops >= maxOutsideHops
+	if isCentral(&c.self) && c.loss.hasOutsideRelay && client.Hops > 0 && isSiteFull {
+		return c.cluster.fallbacks.drawMatching(c.random, isAlive)
+	}
+	return survivor
 }

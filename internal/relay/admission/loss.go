@@ -17,8 +17,9 @@ const (
 	// minDomainFailureCount failures in one domain stand for all of it. It is a little under 3, since the usual
 	// failovers are discounted.
 	minDomainFailureCount = 2.5
-	// minBlamedShare of the failovers must name one domain for weak evidence to count.
+	// A domain has failed if minBlamedShare of the failovers name it, and they name minNamedShare of its relays.
 	minBlamedShare = 0.8
+	minNamedShare  = 0.4
 
 	// usableCapacityShare of the free capacity is found in time, by random fallbacks and stale hints.
 	usableCapacityShare = 2.0 / 3
@@ -148,26 +149,33 @@ func (c *Controller) hasFailoverBurst() bool {
 	if history.isUnusual(&history.strong, 0) {
 		return true
 	}
-	return history.isUnusual(&history.all, c.getReserveRate()/c.getMeanViewerRate()) && c.isOneDomainNamed()
+	isUnusual := history.isUnusual(&history.all, c.getReserveRate()/c.getMeanViewerRate())
+	return isUnusual && c.findFailedDomain(&history.all) != ""
 }
 
-// isOneDomainNamed reports whether most of the latest failovers name a domain that has at most half of the relays.
-func (c *Controller) isOneDomainNamed() bool {
-	failovers := &c.loss.failovers.all
-	failoverCounts, relayCounts := map[string]int{}, map[string]int{}
+// findFailedDomain returns the domain of edges that most of counter's failovers name, if they name a good part of its
+// relays, and it has at most half of all. Otherwise it returns "".
+func (c *Controller) findFailedDomain(counter *tagCounter) string {
+	type domainCounts struct{ relays, namedRelays, failovers float64 }
+	domains := map[string]domainCounts{}
 	for _, p := range c.cluster.peers {
-		if !isCentral(p.Node) {
-			domain := p.GetFailureDomain()
-			failoverCounts[domain] += failovers.counts[computeTag(p.hash)]
-			relayCounts[domain]++
+		if p.Tier == topology.TierEdge {
+			domain, failoverCount := p.GetFailureDomain(), float64(counter.counts[computeTag(p.hash)])
+			counts := domains[domain]
+			counts.relays++
+			counts.namedRelays += min(failoverCount, 1)
+			counts.failovers += failoverCount
+			domains[domain] = counts
 		}
 	}
-	for domain, count := range failoverCounts {
-		if float64(count) >= minBlamedShare*float64(failovers.totalCount) {
-			return 2*relayCounts[domain] <= len(c.cluster.peers)
+	for domain, counts := range domains {
+		isBlamed := counts.failovers >= minBlamedShare*float64(counter.totalCount)
+		isWidespread := counts.namedRelays >= max(minNamedShare*counts.relays, min(minDomainFailureCount, counts.relays))
+		if isBlamed && isWidespread && 2*counts.relays <= float64(len(c.cluster.peers)) {
+			return domain
 		}
 	}
-	return false
+	return ""
 }
 
 // isDisplaced reports whether the relay previous has failed as one of a large loss, which then lasts longer. One
@@ -187,16 +195,18 @@ func (c *Controller) isDisplaced(now time.Time, previous Tag) bool {
 	return isLost || isCorroborated
 }
 
-// updateSuspects suspects the peers that the latest failovers name. A failed cloud relay explains the weak ones.
+// updateSuspects suspects the peers that the latest failovers name, and the rest of a region that they blame.
+// A failed cloud relay explains the weak ones.
 func (c *Controller) updateSuspects(now time.Time) {
 	d, counter := &c.loss, &c.loss.failovers.all
 	if d.hasFailedCloudRelay() {
 		counter = &d.failovers.strong
 	}
+	failedDomain := c.findFailedDomain(counter)
 	for _, p := range c.cluster.peers {
 		tag := computeTag(p.hash)
 		count := counter.counts[tag]
-		if count == 0 {
+		if count == 0 && (failedDomain == "" || p.GetFailureDomain() != failedDomain) {
 			continue
 		}
 		if _, isKnown := d.suspects[tag]; !isKnown {

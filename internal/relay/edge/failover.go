@@ -25,6 +25,8 @@ func (c *Core) classifyResume(request *wire.WatchRequest, now time.Time) admissi
 		silenceTimeout = timing.PartSilenceTimeout
 	}
 	switch age := now.Sub(endedAt); {
+	case request.IsDisplaced:
+		return admission.StrongEvidence
 	case !isKnown, request.Handoff != "":
 		return admission.WeakEvidence
 	case age <= silenceTimeout+promptResumeMargin:

@@ -50,6 +50,9 @@ func (s *Server) tryLower(e *exchange) bool {
 // capacityTimeout is the interval of the load hints, and below the silence that any player takes for an error.
 const capacityTimeout = time.Second
 
+// retryHopCount leaves a request that has waited one more relay to try. A player follows only 10 or 20 redirects.
+const retryHopCount = 3
+
 var noCapacityResponse = newUnavailableResponse("no relay has capacity for the session")
 
 // awaitPlacement is checkPlacement, except that refusal is nil if e must wait. After a large loss, a request for which no
@@ -66,7 +69,7 @@ func (s *Server) awaitPlacement(e *exchange, now instant) (refusal *response, is
 	if e.mayWait(now, capacityTimeout) {
 		return nil, false
 	}
-	e.hopCount = 0 // a new search
+	e.hopCount = min(e.hopCount, retryHopCount)
 	return e.redirectMedia("../"), false
 }
 
