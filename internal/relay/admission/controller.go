@@ -83,6 +83,7 @@ type Controller struct {
 	leaving    []*ledger.Entry // asked to move within leavingTime
 
 	gatherWeights gatherWeights
+	hintedAt      time.Time // of the latest loads from the directory
 
 	upgradeStep time.Time // see SetUpgradeStep
 }

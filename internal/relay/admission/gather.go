@@ -14,6 +14,8 @@ const (
 	maxLocalAudience = 16
 	// maxGatherEdgeCount edges must hold the region's audience of a gathered stream. A join reaches as many.
 	maxGatherEdgeCount = 2
+	// maxUnhintedRequestCount, within about demandHorizon, bounds the gathering while the directory is down.
+	maxUnhintedRequestCount = 1.5
 	// The mean session duration stays within these bounds, and starts at initialSessionDuration.
 	minSessionDuration     = time.Second
 	initialSessionDuration = 10 * time.Second
@@ -45,6 +47,10 @@ func (c *Controller) getLocalAudienceThreshold() float64 {
 // isGathered reports whether n should share another edge's copy of its stream, unless this edge has one.
 func (c *Controller) isGathered(n *newcomer) bool {
 	isSmall := c.audiences.arrivals.counts[n.streamHash] < c.getLocalAudienceThreshold()
+	// Without hints a dead target stays eligible. A viewer's retries must then end the gathering.
+	if c.tickedAt.Sub(c.hintedAt) >= staleLoadsAge {
+		isSmall = isSmall && c.popularity.counts[n.streamHash] < maxUnhintedRequestCount
+	}
 	return isSmall && n.mayRedirect() && c.self.Tier == topology.TierEdge
 }
 
@@ -84,7 +90,8 @@ func (c *Controller) selectNextGatherTarget(n *newcomer) *peer {
 // findGatherTarget returns the eligible other edge of this region that has the highest score for n's stream, or nil.
 func (c *Controller) findGatherTarget(n *newcomer, isEligible func(*peer) bool) (target *peer, bestScore float64) {
 	for _, p := range c.cluster.regionEdges {
-		if score := c.gatherWeights.computeScore(n.streamHash, p.Node, p.hash); score > bestScore && isEligible(p) {
+		score := c.gatherWeights.computeScore(n.streamHash, p.Node, p.hash)
+		if score > bestScore && isEligible(p) && !c.loss.isSuspect(p) {
 			target, bestScore = p, score
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/relay/ledger"
+	"github.com/vokalo-live/vokalo/internal/timing"
 )
 
 // joinSmallStream returns the relay that subscribes for a viewer that has dialled relay id.
@@ -110,5 +111,26 @@ func TestEdgesAgreeToGatherFewerStreamsAtALoadedEdge(t *testing.T) {
 	}
 	if count := counts["edge-0"]; count == 0 || count > streamCount/8 {
 		t.Errorf("the streams went to %v, expected under half of an even share at edge-0, which is half full", counts)
+	}
+}
+
+func TestRetryIsNotGatheredWithoutHints(t *testing.T) {
+	c := newTestCluster(12, 1)
+	targetID := c.joinSmallStream(t, "edge-0")
+	entry := c.relays[map[bool]string{false: "edge-2", true: "edge-1"}[targetID != "edge-1"]]
+	tickWithoutHints := func(duration time.Duration) {
+		for range duration / TickInterval {
+			c.now = c.now.Add(TickInterval)
+			entry.Tick(c.now, &c.evidence)
+		}
+	}
+	tickWithoutHints(staleLoadsAge)
+	request := ViewerRequest{Client: Client{Stream: "small"}}
+	if decision := entry.AdmitViewer(c.now, &request); decision.URL != targetID {
+		t.Fatalf("the first attempt gets %+v, expected a redirect to %s", decision, targetID)
+	}
+	tickWithoutHints(timing.AttemptTimeout)
+	if decision := entry.AdmitViewer(c.now, &request); decision.Action != Subscribe {
+		t.Errorf("the retry gets %+v, expected a subscription", decision)
 	}
 }

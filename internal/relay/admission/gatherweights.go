@@ -28,6 +28,7 @@ type smoothedShare struct {
 // updateGatherWeights must not be given assumed loads.
 func (c *Controller) updateGatherWeights(loads *topology.Loads) {
 	now := loads.ReceivedAt
+	c.hintedAt = now
 	for _, load := range loads.Relays {
 		if p := c.cluster.peersByID[load.NodeID]; p != nil && p.isRegionEdge {
 			c.gatherWeights.record(p.hash, load.ReserveFree/p.EgressRate, now)
