@@ -65,6 +65,9 @@ relay:
   # For stock encoders, on owned relays only. RTMPS needs tls. Default: off.
   #rtmp_listen: :1935
   #rtmps_listen: :1936
+  #srt_listen: :9710
+  # SRT encoders must encrypt with this passphrase of 10 to 79 bytes. Default: they must not encrypt.
+  #srt_passphrase: change-this-passphrase
   # How long viewers wait for a stock encoder that has stopped cleanly, before its broadcast ends. Up to 25s. Default: 10s.
   #stop_window: 10s
   # Adds lower renditions to hot and announced streams that have one; see docs/transcoding.md. Default: off.

@@ -101,8 +101,10 @@ func printInstructions(output io.Writer, local *cluster.Cluster, watchURL string
 	fmt.Fprintf(output, "Publish:\n  %s publish %s --relay %s --token %s\n\n", program, stream, relays, token)
 	fmt.Fprintf(output, "Watch:\n  %s watch %s --relay %s\n\n", program, stream, relays)
 	fmt.Fprintf(output, "HLS, for real video:\n  %s%s\n\n", edges[0], hls.FormatEntryPath(stream))
-	fmt.Fprintf(output, "OBS or ffmpeg:\n  Server:     rtmp://%s/live\n  Stream key: %s?token=%s\n  Watch page: %s%s\n\n",
-		local.ListAddresses(scenario.TierCentral, cluster.GetRTMPAddress)[0], stream, token, edges[0], player.FormatWatchPath(stream))
+	ingest := local.ListAddresses(scenario.TierCentral, cluster.GetRTMPAddress)[0]
+	fmt.Fprintf(output, "OBS or ffmpeg:\n  Server:     rtmp://%s/live\n  Stream key: %s?token=%s\n", ingest, stream, token)
+	fmt.Fprintf(output, "  Or by SRT:  srt://%s, with that key as the stream ID\n", ingest)
+	fmt.Fprintf(output, "  Watch page: %s%s\n\n", edges[0], player.FormatWatchPath(stream))
 	fmt.Fprintf(output, "Operate:\n  %s status --admin %s --keys %s\n\n", program, local.ListAdminURLs()[0], quoteWord(local.KeyDirectory))
 	fmt.Fprintf(output, "Dashboard: %s\n", local.Admin.GetDashboardURL())
 	fmt.Fprintf(output, "Admin API: %s\nKeys:      %s\nLogs:      %s\n", strings.Join(local.ListAdminURLs(), ","), local.KeyDirectory, local.LogDirectory)

@@ -75,6 +75,8 @@ func TestErrorsNameFileKeyAndCause(t *testing.T) {
 		{topology.RoleRelay, "id: node-1", "", "id: required key is missing"},
 		{topology.RoleRelay, "id: node-1", "id: a\nid: b", "id: duplicate key"},
 		{topology.RoleRelay, "  tier: edge", "  teir: edge", "relay.teir: unknown key"},
+		{topology.RoleRelay, "tier: edge", "tier: cloud", "relay.srt_listen: a cloud relay cannot"},
+		{topology.RoleRelay, "change-this-passphrase", "short", "relay.srt_passphrase: expected 10 to 79"},
 		{topology.RoleRelay, "tier: edge", "tier: cloud", "relay.rtmp_listen: a cloud relay cannot"},
 		{topology.RoleRelay, "egress_mbps: 1000", "egress_mbps: 1,000", `egress_mbps: expected a finite number, got the string "1,000"`},
 		{topology.RoleRelay, "advertise: 10.0.0.1", "advertise: 0.0.0.0", "advertise: expected a host:port that other nodes can dial"},

@@ -93,6 +93,9 @@ func (n Node) FormatRedacted(role topology.Role) ([]byte, error) {
 	if n.Relay.CDNSecret != "" {
 		n.Relay.CDNSecret = redacted
 	}
+	if n.Relay.SRTPassphrase != "" {
+		n.Relay.SRTPassphrase = redacted
+	}
 	if n.Relay.LaunchToken != "" {
 		n.Relay.LaunchToken = redacted
 	}

@@ -160,6 +160,12 @@ func (v *validator) checkRelay(relay Relay) {
 	v.require(relay.RTMPSListen == "" || relay.TLS.CertificateFile != "", "relay.rtmps_listen", "needs relay.tls")
 	v.require(relay.Tier != topology.TierCloud || relay.RTMPListen+relay.RTMPSListen == "", "relay.rtmp_listen",
 		"a cloud relay cannot take RTMP or RTMPS, because stock encoders cannot be handed off")
+	v.checkListener("relay.srt_listen", relay.SRTListen)
+	v.require(relay.Tier != topology.TierCloud || relay.SRTListen == "", "relay.srt_listen",
+		"a cloud relay cannot take SRT, because stock encoders cannot be handed off")
+	passphraseSize := len(relay.SRTPassphrase)
+	v.require(passphraseSize == 0 || passphraseSize >= 10 && passphraseSize <= 79, "relay.srt_passphrase",
+		"expected 10 to 79 bytes, got %d", passphraseSize)
 	v.require(relay.TranscodeCores >= 0, "relay.transcode_cores", "expected a positive number, got %v", relay.TranscodeCores)
 	v.require(relay.StopWindow >= 0 && relay.StopWindow <= timing.MaxStopWindow, "relay.stop_window", "expected a duration up to %v, got %v", timing.MaxStopWindow, relay.StopWindow)
 	v.require(relay.MaxRequestRate >= 0, "relay.max_request_rate", "expected a positive rate, got %d", relay.MaxRequestRate)

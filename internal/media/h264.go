@@ -111,8 +111,8 @@ func splitUnit(data []byte, lengthSize int) (unit, rest []byte, missingSize int)
 	return fields.rest[:size], fields.rest[size:], 0
 }
 
-// isIDR reports whether no later picture refers to one before picture.
-func isIDR(picture *Sample) bool {
+// IsIDR reports whether no later picture refers to one before picture.
+func IsIDR(picture *Sample) bool {
 	unit := findFirstSlice(picture)
 	return unit != nil && unit[0]&0x1f == nalTypeIDR
 }
@@ -143,12 +143,18 @@ func ConvertAnnexB(data []byte, hadStartCodes bool) (converted []byte, hasStartC
 	if len(rest) == 0 {
 		return data, isShort
 	}
+	return ReplaceStartCodes(data), true
+}
+
+// ReplaceStartCodes returns a copy of Annex B data with 4-byte length fields in place of its start codes.
+func ReplaceStartCodes(data []byte) []byte {
+	converted := make([]byte, 0, len(data)+16)
 	for unit := range bytes.SplitSeq(data, []byte{0, 0, 1}) {
 		if unit = bytes.TrimRight(unit, "\x00"); len(unit) > 0 {
 			converted = append(binary.BigEndian.AppendUint32(converted, uint32(len(unit))), unit...)
 		}
 	}
-	return converted, true
+	return converted
 }
 
 // removeEmptyUnits returns data without the NAL units of length 0 that precede other data. Decoders refuse them.

@@ -56,7 +56,7 @@ func (t *track) applyConfig(sample *Sample) (decodable bool, err error) {
 	switch presentationTime := sample.DecodeTime + sample.CompositionOffset; {
 	case sample.Keyframe:
 		if t.isEntering = t.frameConfig == nil; t.isEntering {
-			t.frameConfig, t.entryTime, t.isEntering = sample.Config, presentationTime, !isIDR(sample)
+			t.frameConfig, t.entryTime, t.isEntering = sample.Config, presentationTime, !IsIDR(sample)
 		}
 		if t.frameConfig, err = applyParameterSets(t.frameConfig, sample.Data); err != nil {
 			return false, err

@@ -12,6 +12,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/config"
 	"github.com/vokalo-live/vokalo/internal/httpserver"
 	"github.com/vokalo-live/vokalo/internal/media/rtmp"
+	"github.com/vokalo-live/vokalo/internal/media/srt"
 	"github.com/vokalo-live/vokalo/internal/relay/encoder"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -75,6 +76,13 @@ func (r *relay) serveEncoders(ctx context.Context, node config.Node, mux *http.S
 			return err
 		}
 		go rtmp.Serve(ctx, listener, adapter.HandleRTMP, r.logger)
+	}
+	if settings.SRTListen != "" {
+		server, err := srt.Listen(settings.SRTListen, settings.SRTPassphrase, r.logger)
+		if err != nil {
+			return err
+		}
+		go server.Serve(ctx, adapter.HandleSRT)
 	}
 	return nil
 }

@@ -103,6 +103,12 @@ func (c *testCluster) formatRTMPURL(t *testing.T, stream string) string {
 	return "rtmp://" + c.rtmpAddress + "/live/" + stream + "?token=" + c.signPublishToken(t, stream)
 }
 
+func (c *testCluster) formatSRTURL(t *testing.T, stream string) string {
+	const options = "?latency=3000000&linger=10" // the latency, in microseconds, outlasts a busy machine's stalls
+	streamID := "#!::r=" + stream + ",m=publish,s=" + c.signPublishToken(t, stream)
+	return "srt://" + c.rtmpAddress + options + "&streamid=" + streamID
+}
+
 func (c *testCluster) formatPostURL(t *testing.T, stream string) string {
 	return c.ingestURL + "/v1/streams/" + stream + "/fmp4?token=" + c.signPublishToken(t, stream)
 }

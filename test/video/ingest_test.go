@@ -44,6 +44,13 @@ func publishRTMP(options string) publishFunc {
 	}
 }
 
+// publishSRT inserts options before the output.
+func publishSRT(options string) publishFunc {
+	return func(t *testing.T, c *testCluster, stream string, paths ...string) {
+		runFFmpeg(t, newFFmpeg(formatCopy(paths[0])+options+" -f mpegts", c.formatSRTURL(t, stream)))
+	}
+}
+
 func publishWithLowOverride(t *testing.T, c *testCluster, stream string, paths ...string) {
 	runFFmpeg(t, newFFmpeg(formatCopy(paths[0])+"-f flv", c.formatRTMPURL(t, stream)+"&bitrate=220k"))
 }
@@ -107,6 +114,9 @@ func listInputCases() []inputCase {
 	return []inputCase{
 		{name: "rtmp", inputs: standard, publish: publishRTMP(""), renditions: one},
 		{name: "rtmp-multitrack", inputs: []string{ladderInput}, publish: publishMultitrack, renditions: ladder},
+		{name: "srt", inputs: standard, publish: publishSRT(""), renditions: one},
+		{name: "srt-ladder", inputs: []string{ladderInput}, publish: publishSRT(""), renditions: ladder},
+		{name: "srt-b-frames", inputs: []string{testPicture + testTone + "-t 8 " + encodeVideo + encodeAudio + "-g 60"}, publish: publishSRT("-output_ts_offset 95440"), renditions: one},
 		{name: "post-ladder", inputs: []string{ladderInput}, publish: publishPost(fmp4Output), renditions: ladder},
 		{name: "post-whole-seconds", inputs: standard, publish: publishPost("-f mp4 -movflags +frag_keyframe+empty_moov+frag_discont -avoid_negative_ts disabled"), renditions: one},
 		{name: "publish-stdin", inputs: []string{testPicture + testTone + "-t 8 " + encodeVideo + encodeAudio + "-g 60"}, publish: publishStandardInput, renditions: one},

@@ -60,7 +60,7 @@ type Options struct {
 	LowerRelayPriority bool
 	// AddedShardCount of the scenario's last shards are not part of the new cluster, and Start leaves out their origins.
 	AddedShardCount int
-	// EnableRTMP gives owned relays an RTMP listener.
+	// EnableRTMP gives owned relays an RTMP listener, and an SRT listener on the UDP port of the same number.
 	EnableRTMP bool
 	// Configure, if set, may change each node's settings before they are written.
 	Configure func(*config.Node)

@@ -202,6 +202,7 @@ func (c *Cluster) buildConfig(node *Node) config.Node {
 		}
 		if c.EnableRTMP && node.Tier != scenario.TierCloud {
 			settings.Relay.RTMPListen = getListenAddress(rtmpPortOffset)
+			settings.Relay.SRTListen = settings.Relay.RTMPListen
 		}
 	}
 	if c.Configure != nil {

@@ -70,13 +70,25 @@ func (a *Adapter) Shutdown(ctx context.Context) {
 
 // HandleRTMP publishes an encoder whose stream key is "STREAM?token=TOKEN", with the optional parameters bitrate and lower.
 func (a *Adapter) HandleRTMP(ctx context.Context, streamKey string, source media.Source) error {
-	stream, rawQuery, _ := strings.Cut(strings.TrimSpace(streamKey), "?")
-	query, _ := url.ParseQuery(rawQuery) // parseParameters refuses a malformed one
-	err := a.publishSource(ctx, "rtmp", stream, query.Get("token"), rawQuery, source, nil)
+	err := a.publishKey(ctx, "rtmp", streamKey, source)
 	if err != nil && convertToRefusal(err).Code == wire.CodeUnauthorized {
 		return rtmp.KeyError{Err: err}
 	}
 	return err
+}
+
+// HandleSRT is an srt.Handler. It takes the stream keys of HandleRTMP.
+func (a *Adapter) HandleSRT(ctx context.Context, streamKey string, source media.Source) error {
+	if err := a.publishKey(ctx, "srt", streamKey, source); err != nil {
+		return convertToRefusal(err)
+	}
+	return nil
+}
+
+func (a *Adapter) publishKey(ctx context.Context, protocol, streamKey string, source media.Source) error {
+	stream, rawQuery, _ := strings.Cut(strings.TrimSpace(streamKey), "?")
+	query, _ := url.ParseQuery(rawQuery) // parseParameters refuses a malformed one
+	return a.publishSource(ctx, protocol, stream, query.Get("token"), rawQuery, source, nil)
 }
 
 // ServeHTTP publishes the request's body, and answers 204 once all of it is stored.
