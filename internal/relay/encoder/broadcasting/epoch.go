@@ -1,9 +1,11 @@
 package broadcasting
 
 import (
+	"slices"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/media"
+	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -39,6 +41,7 @@ type epoch struct {
 	limiter      wire.BitrateLimiter // the gateway's
 	inputLimiter inputLimiter        // since the declaration was made
 	hasChunk     bool
+	segmentSizes [segment.MaxRenditions]int // bytes that it has taken of its latest segment
 	// splitChunks are those that it has taken of the segment which it could not finish.
 	splitChunks []media.Chunk
 
@@ -72,7 +75,7 @@ func (e *epoch) chargeChunk(chunk *media.Chunk) bool {
 	inputLimiter := e.inputLimiter
 	fitsInput := inputLimiter.chargeChunk(chunk)
 	switch {
-	case e.limiter.Charge(&chunk.Chunk) == nil:
+	case e.addToSegment(chunk) && e.limiter.Charge(&chunk.Chunk) == nil:
 		e.inputLimiter, e.hasChunk = inputLimiter, true
 	case fitsInput && e.hasChunk:
 		e.state = epochBurstExhausted
@@ -83,4 +86,15 @@ func (e *epoch) chargeChunk(chunk *media.Chunk) bool {
 		}
 	}
 	return e.state == epochOpen
+}
+
+// addToSegment reports whether chunk keeps its segment within segment.MaxPayloadSize. A burst may exceed that.
+func (e *epoch) addToSegment(chunk *media.Chunk) bool {
+	if chunk.Offset == 0 {
+		clear(e.segmentSizes[:])
+	}
+	for index, part := range chunk.Parts {
+		e.segmentSizes[index] += len(part)
+	}
+	return slices.Max(e.segmentSizes[:]) <= segment.MaxPayloadSize
 }
