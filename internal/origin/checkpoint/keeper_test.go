@@ -49,7 +49,8 @@ func (h hall) poll(peer hall, at time.Duration) bool {
 }
 
 func (h hall) isDeleted(stream string) bool {
-	return h.store.IsDeleted(history.NewKey(store.HashStream(stream), 1, 0))
+	isTimelineDeleted := h.store.IsDeleted(history.NewKey(history.HashTimeline(stream), 1, 0))
+	return isTimelineDeleted && h.store.IsDeleted(history.NewKey(store.HashStream(stream), 1, 0))
 }
 
 func TestPrunedDeletionsComeFromThePeer(t *testing.T) {

@@ -59,10 +59,16 @@ func (h *ladderHistory) recordLadders(status *wire.Status, previousEpoch uint32)
 	}
 }
 
+// beganBefore reports whether the session is known to have begun before epoch. Its own epoch is taken to be the highest
+// with the ticket's bits that is at most maxEpochLead above presentEpoch, which is 0 if that is not known.
+func (c claim) beganBefore(epoch, presentEpoch uint32) bool {
+	highest := presentEpoch + maxEpochLead
+	return c.epoch != 0 && presentEpoch != 0 && epoch <= highest && uint32(uint16(highest)-c.epoch) > highest-epoch
+}
+
 // precedesShow reports whether a session that is new here is known to have begun before the show of version.
 func (s *session) precedesShow(version *snapshot) bool {
 	status := &version.status
-	c, highest := s.claim, status.Broadcast.Epoch+maxEpochLead
 	hasReplacedShow := status.Previous.Epoch != 0 && status.Previous.Epoch < status.Show // whose viewers continue
 	if hasReplacedShow || s.hasListed.Load() || s.fetchedAt.Load() != 0 {
 		return false
@@ -70,13 +76,13 @@ func (s *session) precedesShow(version *snapshot) bool {
 	if index := s.findShowEnd(version); index >= 0 && index < len(version.showEnds)-1 { // a status off air names no show
 		return true
 	}
-	return c.epoch != 0 && status.Show != 0 && uint32(uint16(highest)-c.epoch) > highest-status.Show
+	return status.Show != 0 && s.claim.beganBefore(status.Show, status.Broadcast.Epoch)
 }
 
 // findShowEnd returns the index in version.showEnds of the first that is not before the session's start, or -1.
 func (s *session) findShowEnd(version *snapshot) int {
 	return slices.IndexFunc(version.showEnds, func(end wire.ShowEnd) bool {
-		return s.claim.epoch != 0 && int16(uint16(end.LastSequence.Epoch())-s.claim.epoch) >= 0
+		return s.claim.beganBefore(end.LastSequence.Epoch()+1, version.status.Broadcast.Epoch)
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
 	"github.com/vokalo-live/vokalo/internal/segment"
@@ -158,6 +159,21 @@ func TestFailoverToARelayWithoutTheShowListsItsEndAsGaps(t *testing.T) {
 			if count < 4 || !hasLastNumber || strings.Count(text, "#EXT-X-GAP") != count || !strings.HasSuffix(text, endTag) {
 				t.Errorf("expected only gaps, up to number %d, and the end in\n%s", firstNumber+3, text)
 			}
+		})
+	}
+}
+
+// A ticket has only the low 16 bits of its epoch, and each grant raises the epoch by a range.
+func TestNewcomerLongAfterEndedShowsGetsThePresentOne(t *testing.T) {
+	for _, grantCount := range []uint32{1, 130, 200} {
+		t.Run(fmt.Sprint(grantCount), func(t *testing.T) {
+			c := startEmptyCluster(t, "", "edge-0")
+			for show := uint32(1); show <= 2; show++ {
+				c.stream.RecordShowEnd(wire.ShowEnd{Show: show, LastSequence: segment.NewSequence(show, 3), Number: 50})
+			}
+			c.epoch = 2 + grantCount*auth.EpochRangeSize
+			c.startNextShow()
+			c.requireEpoch(c.join("edge-0", "?rendition=low")[0], c.epoch, false)
 		})
 	}
 }
