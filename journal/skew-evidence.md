@@ -27,4 +27,4 @@ video's delay, and gave none.
 
 A video clock that pauses while pictures are dropped gives the same bytes at the same times as a camera with a longer delay. One of the two must be wrong. Phones stamp
 pictures at capture, so the timestamps win, up to the 2 s after which a track counts as stalled. The property test now makes such pauses longer than that, and
-`TestChangeOfCameraKeepsTimestamps` has the shorter ones, with a tolerance of 2 ms.
+`TestChangeOfCameraKeepsTimestamps` has the shorter ones, with a tolerance of 2 ms. `TestShortPauseOfTheVideoClockIsNotCorrected` is the known issue.

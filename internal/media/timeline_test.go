@@ -105,6 +105,25 @@ func TestChangeOfCameraKeepsTimestamps(t *testing.T) {
 	})
 }
 
+// The input equals that of a camera whose delay rises by pause, so this limit follows from the test above.
+// It is under "Known issues" in the README.
+func TestShortPauseOfTheVideoClockIsNotCorrected(t *testing.T) {
+	const start, pause = 6 * time.Second, 700 * time.Millisecond
+	c := newCapture(t, 30, 44100, 24*time.Second)
+	segments := packageSamples(t, c.send(func(sample *media.Sample) {
+		if sample.Config.Kind != media.Video || sample.DecodeTime < start {
+			return
+		} else if sample.DecodeTime < start+pause {
+			sample.ArrivalTime = -1
+		}
+		sample.DecodeTime -= pause
+	}))
+	video, _ := c.checkSync(t, segments, pause+40*time.Millisecond)
+	if lead := c.video[len(c.video)-1].DecodeTime - video[len(video)-1].DecodeTime; lead > 110*time.Millisecond {
+		t.Skipf("XFAIL: pictures are shown %v early", lead)
+	}
+}
+
 func TestCameraThatDiscardsItsDelayedPicturesKeepsTimestamps(t *testing.T) {
 	const start, end, delay = 6 * time.Second, 14 * time.Second, 700 * time.Millisecond
 	c := newCapture(t, 30, 44100, 24*time.Second)
