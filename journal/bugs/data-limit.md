@@ -10,3 +10,5 @@ They now also keep to what the data limit leaves beside those mappings and the s
 1,000 viewers stayed within 1.3 s at the end of each. The price is that nine in ten joins of the flood are reset: the connections that may wait are a share of that smaller limit.
 
 Handshakes could pile up too, in another way: those that were evicted or finished were in no bounded set. They are now counted until their goroutine ends.
+
+`access/join-flood-under-data-limit.py` fails 4 of 4 runs on 0001eadc and passes 3 of 3. Under that limit the relay now admits about 900 of its 1,000 viewers, and queues the rest.
