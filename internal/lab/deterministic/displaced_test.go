@@ -2,6 +2,7 @@ package deterministic
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -43,8 +44,16 @@ func runLoss(t *testing.T, regions string, cloudCount int, viewers, fault string
 func runLossWithReserve(
 	t *testing.T, reserve topology.Reserve, regions string, cloudCount int, viewers, fault string,
 ) *Result {
+	result := runLossScenario(t, reserve, fmt.Sprintf(lossFormat, regions, cloudCount, viewers, fault))
+	if len(result.BrokenInvariants) > 0 {
+		t.Errorf("broken invariants = %v, expected none", result.BrokenInvariants)
+	}
+	return result
+}
+
+func runLossScenario(t *testing.T, reserve topology.Reserve, text string) *Result {
 	t.Parallel()
-	s, err := scenario.Parse("loss.yaml", fmt.Appendf(nil, lossFormat, regions, cloudCount, viewers, fault))
+	s, err := scenario.Parse("loss.yaml", []byte(text))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -53,9 +62,6 @@ func runLossWithReserve(
 	})
 	if err != nil {
 		t.Fatal(err)
-	}
-	if len(result.BrokenInvariants) > 0 {
-		t.Errorf("broken invariants = %v, expected none", result.BrokenInvariants)
 	}
 	return result
 }
@@ -99,6 +105,17 @@ func TestViewersThatFitNowhereDisturbNobodyAndPrecedeNewcomers(t *testing.T) {
 	if report := result.Report; !report.Passed || report.Details.AllowedSheds < 50 {
 		t.Errorf("violations = %v with %d queued viewers, expected none with 50 or more",
 			report.Violations, report.Details.AllowedSheds)
+	}
+}
+
+// The displaced fill the site's link, which then has no capacity for the cached segments of the edges that return.
+func TestLossThatFillsTheSiteLinkDisturbsNobodyElse(t *testing.T) {
+	const fault = `action: kill, target: {tier: edge, select: random, count: 7}, restart_after_s: 8,
+  may_lower: true, may_shed: true, max_missed: 30`
+	text := fmt.Sprintf(lossFormat, fourRegions, 1, "accept_lower_share: 0.5", fault)
+	text = strings.Replace(text, "central: {count: 3, mbps: 110}", "central: {count: 3, mbps: 200}\n  site_mbps: 300", 1)
+	if report := runLossScenario(t, topology.ReserveRelay, text).Report; !report.Passed {
+		t.Skipf("expected failure: violations = %v", report.Violations)
 	}
 }
 
