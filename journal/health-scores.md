@@ -42,7 +42,9 @@ What was left after that:
   A shorter timeout alone would also fire at a relay that is merely full, and multiply the resumes after a lost region. So the relay now promises heartbeats every 350 ms until the first media (`catch_up`).
 - **Three edges lost their CPU at once,** and their handoffs were declined, since every edge with capacity had paused in the last 2.5 s. Such an edge now takes late viewers 0.5 s after its pause.
 - **The backlog of a parent after its pause looked like congestion,** so the next parent that stalled was neither blamed nor left. Parents with a penalty for stalls no longer count as evidence of a shared queue.
-  Leaving out those that had only been late hid real congestion, which `TestOneQueueingParentLosesItsStreamsAndTwoDoNot` showed.
+  At first an edge's own score of the parent was enough for that, and for leaving it without a budget. But an edge's own full link also silences one connection at a time: a replay on a 10 Mbit/s edge
+  then moved its live stream from parent to parent, and the viewer got 14 to 25 of 30 segments (`hls/replay-saturates-ingress.py`). Only the parent's own score counts now, which arrives up to a second later.
+  The case then passed 2 of 2 runs, and the deterministic copy of `slow-machines` went from 1 failed seed of 7 to 2 of 4, with 2 and 5 misses.
 - **Viewers that lost their own network penalized their edges,** 10 of 16 when half of them did. Such viewers arrive at a relay as fast as they leave it, so arrivals now cancel failovers.
 - **The first relay with withheld capacity got a whole edge's viewers in one second,** and had not caught up at its next pause. Filling it only to half took the misses from 56 to 0 with a fifth of the edges pausing, and from 77 to 2 with 30% (deterministic).
 - **A host that starved all of its relays** (a void run of `hall-loss`, with 13 to 32% of its CPU stolen) hit the central relays seconds apart, so the fault was not seen as shared, and up to 520 slots moved in 10 s. Relays that still have a penalty now count towards a shared fault.

@@ -17,7 +17,6 @@ func (r *Router) blameLateParents(now time.Time) {
 	}
 	for _, source := range r.sources {
 		if !source.isOrigin() && source.lag >= link.StalenessLimit {
-			source.hasStalled = !source.isHeard() || source.hasStalled && source.isPenalized(now)
 			source.score.RecordFault(now)
 		}
 	}
@@ -36,14 +35,15 @@ func (r *Router) SetDemotedIDs(ids map[string]bool) {
 	})
 }
 
-// removeStalling leaves a minority of parents with a penalty for stalls out of sources. Their backlog after each stall
-// would look like a queue on the shared link, and keep routes at the next parent that stalls.
-func removeStalling(sources []*Source, now time.Time) []*Source {
-	isStalling := func(source *Source) bool { return source.isDemoted || source.hasStalled && source.isPenalized(now) }
-	if !slices.ContainsFunc(sources, isStalling) {
+// removeDemoted leaves a minority of parents with isDemoted out of sources. Their backlog after each stall would look
+// like a queue on the shared link, and keep routes at the next parent that stalls. This relay's own score of a parent
+// is no such evidence, since its own full link can silence one connection.
+func removeDemoted(sources []*Source) []*Source {
+	isDemoted := func(source *Source) bool { return source.isDemoted }
+	if !slices.ContainsFunc(sources, isDemoted) {
 		return sources
 	}
-	others := slices.DeleteFunc(slices.Clone(sources), isStalling)
+	others := slices.DeleteFunc(slices.Clone(sources), isDemoted)
 	if 2*len(others) <= len(sources) || len(others) <= minQueueingCount {
 		return sources
 	}
@@ -58,10 +58,10 @@ func deferPenalizedCandidates(current *route, candidates []target, now time.Time
 	slices.SortStableFunc(candidates, func(a, b target) int { return getRank(a) - getRank(b) })
 }
 
-// hasOnlyStalledPaths reports whether r has no path, other than at parents that have fallen silent again during their
-// penalty. No congestion explains that, so the route may leave them whatever the budget for recovery has left.
-func (r *route) hasOnlyStalledPaths(now time.Time) bool {
-	return !slices.ContainsFunc(r.paths, func(p *path) bool { return p.source.isHeard() || !p.source.isPenalized(now) })
+// hasOnlyStalledPaths reports whether r has no path, other than at demoted parents that are silent again. No congestion
+// explains that, so the route may leave them whatever the budget for recovery has left.
+func (r *route) hasOnlyStalledPaths() bool {
+	return !slices.ContainsFunc(r.paths, func(p *path) bool { return p.source.isHeard() || !p.source.isDemoted })
 }
 
 // isSecondFeedDispensable reports whether both feeds are at healthy parents, while more of the others have a penalty than

@@ -201,7 +201,7 @@ func (r *Router) updateSources(now time.Time) (isHealthChanged bool) {
 			r.removeSource(source)
 		}
 	}
-	r.recovery.update(removeStalling(r.listJudgedSources(), now), r.receivedSize.Swap(0), now)
+	r.recovery.update(removeDemoted(r.listJudgedSources()), r.receivedSize.Swap(0), now)
 	r.blameLateParents(now)
 	return isHealthChanged
 }

@@ -45,8 +45,7 @@ type Source struct {
 	isHealthy         bool   // it is connected, and lag is below link.StalenessLimit
 	unreachableShards uint64 // a healthy parent's Router.GetUnreachableShards
 
-	isDemoted  bool // see Router.SetDemotedIDs
-	hasStalled bool // it has been silent, and not only late, during its present penalty
+	isDemoted bool // see Router.SetDemotedIDs
 	// score is disturbed while the source is late or disconnected, and has a fault if the other parents are not.
 	score     healthscore.Score
 	healthyAt time.Time // the latest at which it was healthy or new
