@@ -50,11 +50,17 @@ func (s *Server) ListQueueShares() (shares []float64) {
 			continue
 		}
 		if state := peer.link.GetPeerState(); state.HasQueueShare && state.Silence < maxSubscriberSilence {
+			if peer.link.GetPeerStaleness()+peer.backlog.GetDelay() >= standingQueueLag {
+				state.QueueShare = 1
+			}
 			shares = append(shares, state.QueueShare)
 		}
 	}
 	return shares
 }
+
+// A subscriber that lags by standingQueueLag is behind a queue that no burst explains. Its own count is then late too.
+const standingQueueLag = timing.NominalSegmentDuration
 
 // maxSubscriberSilence allows for the interval of a subscriber's heartbeats.
 const maxSubscriberSilence = timing.LeaseRenewalInterval + link.StalenessLimit

@@ -59,7 +59,9 @@ const (
 	// The link is saturated once its QueueShare has been saturatedQueueShare for saturationTime.
 	saturatedQueueShare = 0.95
 	saturationTime      = 500 * time.Millisecond
-	shortageTime        = 2 * time.Second
+	// The viewers' limits fall to 0 over viewerYieldTime of saturation.
+	viewerYieldTime = 8 * time.Second
+	shortageTime    = 2 * time.Second
 	// The ceiling rises with the square of the time without a queue: by 5% in 4 s, and by 100% in doublingTime. For
 	// viewers that time doubles, up to maxRelapseCount times, whenever the link is saturated again within relapseFactor of the same
 	// rate. The ceiling is forgotten after maxDoublingCount of them.
@@ -162,8 +164,13 @@ func (e *Estimator) Observe(now time.Time, use topology.SiteLinkUse, isAfterCut 
 		budget.limitByRate(e.getCeiling(e.relapseCount), e.getCeiling(0))
 	}
 	budget.AreCopiesShort = budget.IsSaturated && now.Sub(e.queuedAt) >= shortageTime && copyRate > budget.CopyLimit
+	// A saturated link delivers less than it is sent, and the copies that it ends must not make room for viewers.
+	keptShare := 1.0
+	if budget.IsSaturated {
+		keptShare = max(1-now.Sub(e.queuedAt).Seconds()/viewerYieldTime.Seconds(), 0)
+	}
 	for purpose, limit := range budget.ViewerLimits {
-		budget.ViewerLimits[purpose] = max(limit-copyRate, 0)
+		budget.ViewerLimits[purpose] = keptShare * max(limit-copyRate, 0)
 	}
 	return budget
 }

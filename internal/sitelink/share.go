@@ -15,7 +15,7 @@ const (
 	backlogTime   = 12 * time.Second
 	minRateWindow = 900 * time.Millisecond
 	// Above its limit a copy needs twice the viewers for each further audienceStepShare.
-	audienceStepShare = 0.025
+	audienceStepShare = 0.02
 	// From limitedCopyShare of their limit, the copies of admitted viewers need reservations too.
 	limitedCopyShare = 0.75
 	// One segment of a stream with largeStreamShare of the site's use occupies a full link for a measurable time.
@@ -136,6 +136,12 @@ func (s *Share) estimateSiteUse(now time.Time) topology.SiteLinkUse {
 
 // GetBudget returns the whole site's budget.
 func (s *Share) GetBudget() Budget { return s.budget }
+
+// IsSaturatedForAll reports whether the link is saturated by the evidence of several relays, so that this one's own link
+// is not the cause.
+func (s *Share) IsSaturatedForAll() bool {
+	return s.budget.IsSaturated && s.hint.RelayCount > 1 && s.observedAt.Sub(s.hintAt) < maxHintAge
+}
 
 // GetOwnUse returns the use of the latest Observe.
 func (s *Share) GetOwnUse() topology.SiteLinkUse { return s.own }

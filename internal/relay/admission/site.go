@@ -23,6 +23,9 @@ func (c *Controller) ObserveSiteLink(now time.Time, evidence sitelink.Evidence) 
 		evidence.ViewerRates[stream] = viewers.Rate * float64(count) / float64(viewers.Count)
 	}
 	c.site.Observe(now, &evidence)
+	if c.site.IsSaturatedForAll() {
+		c.ledger.ExcuseLink(now)
+	}
 	return c.site.GetPacingRate()
 }
 

@@ -91,6 +91,11 @@ func (e *linkEstimator) observe(now time.Time, evidence *linkEvidence) float64 {
 	return e.rate
 }
 
+// ExcuseLink undoes the cuts of the relay's own link rate, since a link that it shares has made its viewers late.
+func (l *Ledger) ExcuseLink(now time.Time) {
+	l.link.rate, l.link.ignoreUntil = l.link.configuredRate, now.Add(timing.SteadyTime)
+}
+
 // applyProbe follows a round of probes whose deliveries took delay longer than usual.
 func (e *linkEstimator) applyProbe(reserved float64, delay time.Duration) {
 	if delay > queueingTime/2 {

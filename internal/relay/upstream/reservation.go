@@ -40,12 +40,14 @@ func (r *route) answerReservations(demand *live.Demand, targets []target, now ti
 	}
 	request.ViewerCount = max(request.ViewerCount, 1) // an upgrade counts nobody
 	var grantedByOne segment.RenditionSet
+	heardCount := 0
 	granted, isRefused := request.Renditions, now.Sub(demand.AskedAt) >= timing.StatusTimeout
 	for _, p := range r.paths {
 		isInUse := len(targets) == 0 || slices.Contains(targets, p.target)
 		if !isInUse || p.isSecondFeed || !p.source.isHeard() {
 			continue
 		}
+		heardCount++
 		// An earlier path at the same source may have had the refusal.
 		if !p.reservations.refusedAt.Before(demand.AskedAt) || !r.fullAt[p.source].Before(demand.AskedAt) {
 			isRefused = true
@@ -55,6 +57,9 @@ func (r *route) answerReservations(demand *live.Demand, targets []target, now ti
 		if granted &= renditions; p.status.State.IsOnAir() {
 			grantedByOne |= renditions
 		}
+	}
+	if isParent := demand.Lease.Slot != ""; heardCount == 0 && !isParent { // silent halls have nothing to overbook
+		granted = 0
 	}
 	if now.Sub(demand.AskedAt) >= secondHallTimeout {
 		granted |= grantedByOne

@@ -200,3 +200,15 @@ func TestParentsVerdictEndsTheLeastWatchedStreamsOnPunctualLinks(t *testing.T) {
 		t.Errorf("displaced = %v after a minute, expected the whole long tail and not %s", v.displaced, testStream)
 	}
 }
+
+func TestNothingIsGrantedWhileNoParentIsHeard(t *testing.T) {
+	n := newNetwork(t, 1)
+	edge := n.findNode("edge-0")
+	v := edge.addNewcomer()
+	n.run(time.Second)
+	n.cutLinks(edge, "parent-0", "parent-1", "hall-a", "hall-b")
+	n.run(time.Second)
+	v.reserve()
+	n.run(timing.StatusTimeout + 2*timing.RouteTickInterval)
+	v.expectAnswer(false)
+}

@@ -43,7 +43,7 @@ func (r *Router) addSecondFeed(
 		second, isFound = findLateFeed(current, first, slots)
 	}
 	isOpen := isFound && current.findPath(second) != nil
-	isShort := isFound && (r.recovery.isLinkFull(now) || second.source.isFull(now) ||
+	isShort := isFound && (r.recovery.isLinkFull(now) || r.recovery.isSiteLimited || second.source.isFull(now) ||
 		r.isSecondFeedDispensable(first.source, second.source, now))
 	switch {
 	case isOpen && isShort:
