@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/vokalo-live/vokalo/internal/lab/cluster/network"
 	"github.com/vokalo-live/vokalo/internal/lab/simulate/flood"
 	"github.com/vokalo-live/vokalo/internal/lab/simulate/load"
 )
@@ -38,6 +39,18 @@ func newFloodWorkerCommand() *cobra.Command {
 				return err
 			}
 			return json.NewEncoder(command.OutOrStdout()).Encode(result)
+		},
+	}
+}
+
+func newDelayWorkerCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    network.DelayWorkerCommand,
+		Short:  "Delay and drop the packets of a simulation's paths; only simulate starts it",
+		Hidden: true,
+		Args:   cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return network.RunDelayWorker(command.InOrStdin(), command.OutOrStdout())
 		},
 	}
 }

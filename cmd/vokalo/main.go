@@ -39,7 +39,7 @@ func newRootCommand() *cobra.Command {
 	addGroup("Run a cluster", newInitCommand(), newIssueKeysCommand(), newDirectoryCommand(), newOriginCommand(), newRelayCommand(), newCheckpointCommand(), newRotateKeysCommand(), newAddBackendKeyCommand())
 	addGroup("Operate a cluster", newStatusCommand(), newIncidentsCommand(), newNodeGroupCommand(), newStreamCommand(), newSaleCommand(), newPolicyCommand(), newTrustCommand(), newShardCommand(), newExportCommand(), newTokenCommand(), newDashboardCommand())
 	addGroup("Test and plan", newSimulateCommand(), newChaosCommand(), newSeedsCommand(), newVerifyCommand(), newPlanCommand())
-	root.AddCommand(newVersionCommand(), newLoadWorkerCommand(), newFloodWorkerCommand())
+	root.AddCommand(newVersionCommand(), newLoadWorkerCommand(), newFloodWorkerCommand(), newDelayWorkerCommand())
 	return root
 }
 

@@ -3,6 +3,8 @@ package simulate
 import (
 	"errors"
 	"fmt"
+	"os"
+	"os/exec"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/config"
@@ -46,10 +48,16 @@ func convertPaths(s *scenario.Scenario) network.Paths {
 }
 
 // startDelayLine does nothing for a scenario without paths.
-func (r *run) startDelayLine(links network.Network) (err error) {
-	if r.Scenario.Paths != nil {
-		r.delayLine, err = network.StartDelayLine(links, convertPaths(r.Scenario), uint64(r.Scenario.Seed))
+func (r *run) startDelayLine(links network.Network) error {
+	if r.Scenario.Paths == nil {
+		return nil
 	}
+	executable, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	r.delayWorker = exec.Command(executable, network.DelayWorkerCommand) // it ends with its input
+	r.delayLine, err = network.StartDelayLine(links, convertPaths(r.Scenario), uint64(r.Scenario.Seed), r.delayWorker)
 	return err
 }
 
@@ -58,7 +66,8 @@ func (r *run) stopDelayLine() {
 	if r.delayLine == nil {
 		return
 	}
-	total := r.delayLine.Stop()
+	total, err := r.delayLine.Stop()
+	r.addError(err)
 	r.delayLine = nil
 	r.record.DelayLine = verify.DelayLineRecord{PacketCount: total.PacketCount, LatePacketCount: total.LateCount}
 	r.logger.Info("delay line stopped", "frames", total.FrameCount, "packets", total.PacketCount,

@@ -41,6 +41,9 @@ func (r *run) recordHostSamples(ctx context.Context) error {
 	path := filepath.Join(r.OutputDirectory, fmt.Sprintf(breakdown.HostSamplePattern, r.HostIndex))
 	return writeSamples(ctx, r.clock, path, func() breakdown.HostSample {
 		kinds := map[int]string{os.Getpid(): "launcher"}
+		if r.delayLine != nil {
+			kinds[r.delayWorker.Process.Pid] = "delay line"
+		}
 		for _, command := range r.load.commands {
 			kinds[command.Process.Pid] = "clients"
 		}

@@ -12,6 +12,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"sync"
 	"time"
@@ -79,8 +80,9 @@ type run struct {
 	exchange *exchange
 	monitor  *monitor
 	clock    runClock
-	// delayLine is nil without paths.
-	delayLine *network.DelayLine
+	// delayLine and its process are nil without paths.
+	delayLine   *network.DelayLine
+	delayWorker *exec.Cmd
 
 	// mutex guards record while the load runs.
 	mutex  sync.Mutex

@@ -1,29 +1,29 @@
 package network
 
 import (
+	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/netip"
+	"os"
+	"os/exec"
 	"runtime"
-	"sync"
-	"sync/atomic"
-	"time"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 )
 
-// A delay line is a TUN device in the launcher's namespace, with one queue and one thread for every few cores. The
-// kernel keeps a connection on one queue. Offload frames cross it whole, unless a segment is lost or a path has a Rate.
+// A delay line is a TUN device in the launcher's namespace, with one queue for every few cores, and a process that
+// serves them. The kernel keeps a connection on one queue.
 const (
 	delayDeviceName   = "vokalo-delay"
 	delayDeviceLength = 30000
 	coresPerQueue     = 2
 	// delayTable routes every packet into the device, and siteTable those for the site's nodes.
 	delayTable, siteTable = 100, 101
-	// maxReadTime keeps a burst of input from delaying the due frames.
-	maxReadTime = 2 * delayTick
 	// pathCongestionControl is the default of Linux and of phones.
 	pathCongestionControl = "cubic"
 )
@@ -34,38 +34,48 @@ var nodePrefix = netip.MustParsePrefix("10.201.0.0/16")
 // DelayLine delays and drops the packets between clients and nodes, and those that cross the site's link.
 // The launcher's own traffic does not pass through it.
 type DelayLine struct {
-	table       *pathTable
-	device      netlink.Link
-	start       time.Time
-	descriptors []int
-	isStopped   atomic.Bool
-	group       sync.WaitGroup
-
-	mutex      sync.Mutex
-	statistics DelayStatistics
+	device netlink.Link
+	queues []*os.File
+	// worker is nil until it has started. It reads a delaySetup from input, and then the addresses of the site's nodes.
+	worker *exec.Cmd
+	input  io.WriteCloser
+	output bytes.Buffer
 }
 
-// StartDelayLine adds a delay line to links, which must come from NewPrivate and have no node yet. Clients must bind
-// GetClientAddress. Every connection then starts with CUBIC.
-func StartDelayLine(links Network, paths Paths, seed uint64) (*DelayLine, error) {
+// StartDelayLine adds a delay line to links, which must come from NewPrivate and have no node yet. It starts worker,
+// which must call RunDelayWorker. Clients must bind GetClientAddress. Every connection then starts with CUBIC.
+func StartDelayLine(links Network, paths Paths, seed uint64, worker *exec.Cmd) (*DelayLine, error) {
 	private, isShaped := links.(*shaped)
 	if !isShaped || private.addressing != (privateAddressing{}) {
 		return nil, errors.New("a delay line needs shaped links on a single host")
 	}
-	line := &DelayLine{table: &pathTable{Paths: paths}, start: time.Now()}
-	err := line.createDevice(max(1, runtime.NumCPU()/coresPerQueue))
+	line := new(DelayLine)
+	setup := delaySetup{Paths: paths, Seed: seed, QueueCount: max(1, runtime.NumCPU()/coresPerQueue)}
+	err := line.createDevice(setup.QueueCount)
 	if err == nil {
 		err = line.addRoutes()
 	}
+	if err == nil {
+		err = line.startWorker(worker, setup)
+	}
 	if err != nil {
-		line.Stop()
-		return nil, fmt.Errorf("start the delay line: %w", err)
+		_, stopErr := line.Stop()
+		return nil, fmt.Errorf("start the delay line: %w", errors.Join(err, stopErr))
 	}
 	private.delayLine = line
-	for index, descriptor := range line.descriptors {
-		line.group.Go(func() { line.serveQueue(descriptor, newDelayQueue(line.table, seed<<16+uint64(index))) })
-	}
 	return line, nil
+}
+
+func (l *DelayLine) startWorker(worker *exec.Cmd, setup delaySetup) (err error) {
+	worker.ExtraFiles, worker.Stdout, worker.Stderr = l.queues, &l.output, &l.output
+	if l.input, err = worker.StdinPipe(); err != nil {
+		return err
+	}
+	if err := worker.Start(); err != nil {
+		return err
+	}
+	l.worker = worker
+	return json.NewEncoder(l.input).Encode(setup)
 }
 
 func (l *DelayLine) createDevice(queueCount int) (err error) {
@@ -74,7 +84,9 @@ func (l *DelayLine) createDevice(queueCount int) (err error) {
 		if err != nil {
 			return fmt.Errorf("create TUN device %s: %w", delayDeviceName, err)
 		}
-		l.descriptors = append(l.descriptors, descriptor)
+		// A file that blocks stays out of Go's poller, which every packet would wake. The worker reverts that.
+		unix.SetNonblock(descriptor, false)
+		l.queues = append(l.queues, os.NewFile(uintptr(descriptor), delayDeviceName))
 	}
 	if l.device, err = netlink.LinkByName(delayDeviceName); err != nil {
 		return err
@@ -134,71 +146,30 @@ func (l *DelayLine) addRoute(table int, destination *net.IPNet) error {
 
 // addSiteNode puts the site's path in front of the node with the given address.
 func (l *DelayLine) addSiteNode(address netip.Addr) error {
-	l.table.getSiteFlag(address).Store(true)
-	return l.addRoute(siteTable, newHostPrefix(address))
+	return errors.Join(json.NewEncoder(l.input).Encode(address), l.addRoute(siteTable, newHostPrefix(address)))
 }
 
 func convertPrefix(prefix netip.Prefix) *net.IPNet {
 	return &net.IPNet{IP: prefix.Addr().AsSlice(), Mask: net.CIDRMask(prefix.Bits(), 32)}
 }
 
-// Stop discards the waiting packets, and removes the device. Later calls return the same statistics.
-func (l *DelayLine) Stop() DelayStatistics {
-	if l.isStopped.Swap(true) {
-		return l.statistics
+// Stop discards the waiting packets, ends the worker and removes the device. Call it once.
+func (l *DelayLine) Stop() (total DelayStatistics, err error) {
+	if l.worker != nil {
+		l.input.Close()
+		if err = l.worker.Wait(); err == nil {
+			err = json.Unmarshal(l.output.Bytes(), &total)
+		}
+		if err != nil {
+			err = fmt.Errorf("the delay line's worker failed: %w: %s", err, l.output.Bytes())
+		}
 	}
-	l.group.Wait()
 	if device, err := netlink.LinkByName(delayDeviceName); err == nil {
 		dropCount := device.Attrs().Statistics.TxDropped
-		l.statistics.add(DelayStatistics{PacketCount: dropCount, LateCount: dropCount})
+		total.add(DelayStatistics{PacketCount: dropCount, LateCount: dropCount})
 	}
-	for _, descriptor := range l.descriptors {
-		unix.Close(descriptor)
+	for _, queue := range l.queues {
+		queue.Close()
 	}
-	return l.statistics
-}
-
-func (l *DelayLine) getNow() time.Duration { return time.Since(l.start) }
-
-// serveQueue reads the device's queue and writes the due frames once per delayTick, so that no packet wakes a thread.
-func (l *DelayLine) serveQueue(descriptor int, queue *delayQueue) {
-	// The thread stays locked, so that its priority ends with the goroutine.
-	runtime.LockOSThread()
-	// A nice value has no effect on nodes in other cgroups. This fails without CAP_SYS_NICE, which LateCount may show.
-	unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_FIFO, Priority: 1, Flags: unix.SCHED_FLAG_RESET_ON_FORK}, 0)
-	startCPUTime := getThreadCPUTime()
-	buffer := make([]byte, virtioHeaderSize+1<<16)
-	writeFrame := func(frame []byte) time.Duration {
-		transferFrame(unix.SYS_WRITE, descriptor, frame) // fails only for a malformed frame
-		return l.getNow()
-	}
-	for emptyAt := l.getNow(); !l.isStopped.Load(); {
-		isEmpty := false
-		for now, limit := l.getNow(), l.getNow()+maxReadTime; !isEmpty && now < limit; now = l.getNow() {
-			size := transferFrame(unix.SYS_READ, descriptor, buffer)
-			if isEmpty = size == 0; isEmpty {
-				emptyAt = now
-			} else { // the frame was sent since the queue was last empty
-				timeError := (now - emptyAt) / 2
-				queue.addFrame(buffer[:size], now-timeError, timeError)
-			}
-		}
-		for now := l.getNow(); queue.getNextTickTime() <= now; {
-			queue.releaseTick(writeFrame)
-		}
-		if delay := queue.getNextTickTime() - l.getNow(); delay > 0 && isEmpty {
-			duration := unix.NsecToTimespec(int64(delay))
-			unix.Nanosleep(&duration, nil)
-		}
-	}
-	queue.statistics.CPUTime = getThreadCPUTime() - startCPUTime
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.statistics.add(queue.statistics)
-}
-
-func getThreadCPUTime() time.Duration {
-	var value unix.Timespec
-	unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &value)
-	return time.Duration(value.Nano())
+	return total, err
 }

@@ -44,9 +44,8 @@ func TestDelayLine(t *testing.T) {
 	const siteDelay, accessDelay = 20 * time.Millisecond, 15 * time.Millisecond
 	paths := Paths{Site: Path{MinDelay: siteDelay}, MaxLateness: time.Minute}
 	paths.Clients[ClientViewer] = []Path{{MinDelay: accessDelay}, {MinDelay: time.Millisecond, LossRate: 0.02}}
-	line, err := StartDelayLine(privateNetwork, paths, 1)
+	line, err := StartDelayLine(privateNetwork, paths, 1, exec.Command(os.Args[0], DelayWorkerCommand))
 	requireNoError(t, err)
-	defer line.Stop()
 	site, err := privateNetwork.AttachSite(Rates{})
 	requireNoError(t, err)
 	edge := attachLink(t, privateNetwork, Rates{})
@@ -102,7 +101,9 @@ func TestDelayLine(t *testing.T) {
 	connection.Close()
 	requireNoError(t, edge.SetBlocked(Peers{}, Peers{}))
 
-	if total := line.Stop(); total.LostCount == 0 || total.LateCount > 0 {
+	total, err := line.Stop()
+	requireNoError(t, err)
+	if total.LostCount == 0 || total.LateCount > 0 {
 		t.Errorf("statistics are %+v, expected lost packets and no late one", total)
 	}
 }

@@ -6,6 +6,9 @@ import (
 	"time"
 )
 
+// DelayWorkerCommand is the subcommand that calls RunDelayWorker.
+const DelayWorkerCommand = "delay-worker"
+
 // Path is one client's access network, or the path to the site. Every value applies to both directions.
 type Path struct {
 	// A packet takes MinDelay, plus a uniformly random part of Jitter. A client's packets are not reordered.

@@ -25,6 +25,12 @@ var (
 )
 
 func TestMain(m *testing.M) {
+	if slices.Contains(os.Args, DelayWorkerCommand) {
+		if err := RunDelayWorker(os.Stdin, os.Stdout); err != nil {
+			panic(err)
+		}
+		return
+	}
 	if IsIsolated() {
 		privateNetwork, isolationErr = NewPrivate()
 	} else if exitCode, err := RunIsolated(os.Args[1:]); err == nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net/netip"
+	"os/exec"
 	"time"
 )
 
@@ -32,7 +33,10 @@ func StartBatching(netip.Addr, []netip.Addr, time.Duration) (io.Closer, error) {
 type DelayLine struct{}
 
 // StartDelayLine fails outside Linux.
-func StartDelayLine(Network, Paths, uint64) (*DelayLine, error) { return nil, errNeedsLinux }
+func StartDelayLine(Network, Paths, uint64, *exec.Cmd) (*DelayLine, error) { return nil, errNeedsLinux }
 
 // Stop does nothing outside Linux.
-func (*DelayLine) Stop() DelayStatistics { return DelayStatistics{} }
+func (*DelayLine) Stop() (DelayStatistics, error) { return DelayStatistics{}, nil }
+
+// RunDelayWorker fails outside Linux.
+func RunDelayWorker(io.Reader, io.Writer) error { return errNeedsLinux }
