@@ -16,7 +16,8 @@ const (
 	minStayTime = 5500 * time.Millisecond
 	// leavingTime is how long a client that was asked to move counts as gone.
 	leavingTime = time.Second
-	// A client that has not followed a handoff is asked again after askInterval, or in a drain after leavingTime.
+	// A client that has not followed a handoff is asked again after askInterval, or in a drain or an urgent
+	// demand after leavingTime.
 	askInterval = 3 * time.Second
 )
 
@@ -32,6 +33,8 @@ type demand struct {
 	rate   float64
 	// isForBalance says that the clients could also stay.
 	isForBalance bool
+	// isUrgent says that this relay alone has lost capacity, so its viewers miss segments until they have left.
+	isUrgent bool
 }
 
 // getMovedRate returns what entry's departure counts for. A viewer that is rebalanced is upgraded at its target.
@@ -44,7 +47,7 @@ func (d *demand) getMovedRate(entry *ledger.Entry) float64 {
 
 func (d *demand) mayMove(now time.Time, entry *ledger.Entry) bool {
 	interval := askInterval
-	if d.reason == wire.HandoffDrain && !d.isForBalance {
+	if d.reason == wire.HandoffDrain && !d.isForBalance || d.isUrgent {
 		interval = leavingTime
 	}
 	switch {
@@ -89,6 +92,7 @@ func (c *Controller) PlanMoves(now time.Time, isDraining bool) (moves []Move) {
 		}
 	}
 	overload := demand{reason: wire.HandoffOverload, rate: c.getOverload()}
+	overload.isUrgent = c.health.monitor.GetFactor() == 0 && !c.health.monitor.MayExceedFactor()
 	isOverloaded := overload.rate > 0
 	c.subtractLeaving(&overload, func(*ledger.Entry) bool { return true })
 	plan(c.ledger.ListViewers(), &overload)
