@@ -11,6 +11,10 @@ import (
 // Slow machines fail one after another, faster than the reserve is refilled. No burst of resumes shows that as a large
 // loss, but the penalties do.
 
+// minDemotedCount other relays make a failure part of a large loss. A single one that has recovered takes the viewers
+// that the reserve does not hold, so one failure at a time lowers nobody.
+const minDemotedCount = 2
+
 // sumOutsideReserve returns the rate of the resumes that the healthy edges and cloud relays can still take.
 func (c *Controller) sumOutsideReserve(loads *topology.Loads) float64 {
 	rate := loads.Refill - loads.ReserveUsed
@@ -27,13 +31,18 @@ func (c *Controller) sumOutsideReserve(loads *topology.Loads) float64 {
 	return rate
 }
 
-// isDisplacedByAttrition reports whether the viewer of request leaves a relay that has failed it, while another has a
-// penalty and the reserve that is left would not hold the viewers of both. The central tier does not count: its parents
+// isDisplacedByAttrition reports whether the viewer of request leaves a relay that has failed it, while others are
+// demoted and the reserve that is left would not hold its viewers. The central tier does not count: its parents
 // need that capacity when one of them stalls.
 func (c *Controller) isDisplacedByAttrition(request *ViewerRequest) bool {
 	isLeft := func(p *peer) bool { return computeTag(p.hash) == request.Previous }
-	isOtherFailure := func(p *peer) bool { return p.isDemoted() && !isCentral(p.Node) && !isLeft(p) }
-	if !slices.ContainsFunc(c.cluster.penalized, isOtherFailure) {
+	demotedCount := 0
+	for _, p := range c.cluster.penalized {
+		if p.isDemoted() && !isCentral(p.Node) && !isLeft(p) {
+			demotedCount++
+		}
+	}
+	if demotedCount < minDemotedCount {
 		return false
 	}
 	index := slices.IndexFunc(c.cluster.peers, isLeft)

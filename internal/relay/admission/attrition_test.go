@@ -21,7 +21,7 @@ func TestFailureAfterAPenaltyLowersOnlyIfTheReserveIsUsed(t *testing.T) {
 		penalized     []int
 		refillRate    float64
 		expectedCount int
-	}{{[]int{7}, 0, 2}, {[]int{7}, 2 * testRate, 0}, {[]int{0}, 0, 0}, {nil, 0, 0}} {
+	}{{[]int{7, 13}, 0, 2}, {[]int{7, 13}, 2 * testRate, 0}, {[]int{7}, 0, 0}, {[]int{0, 7}, 0, 0}, {nil, 0, 0}} {
 		c := newLossCluster(1, 1)
 		c.penalize(testRate-test.refillRate, test.penalized...)
 		// The first viewer may have a path that fails.
@@ -35,7 +35,7 @@ func TestHandoffWhileAParentIsSilentBlamesNoEdge(t *testing.T) {
 	c := newLossCluster(1, 1)
 	parent := c.getNode(12)
 	parent.Tier = topology.TierCentral
-	c.penalize(testRate, 7)
+	c.penalize(testRate, 7, 13)
 	c.relay.SetSilentPeers([]string{parent.ID})
 	for index := range 12 {
 		request := c.newResume(index % 3)
