@@ -56,7 +56,7 @@ A skipped run of segments could take no number at all. It takes one, for 0.3 s o
 
 ## Measured against 0001eadc
 
-ffmpeg sent RTMP through a proxy that held its bytes, and two edges were polled. One run each. Neither release answered 410 or added a discontinuity.
+ffmpeg sent RTMP through a proxy that held its bytes, and two edges were polled. One run each, before the writer adopted stated pauses. Neither release answered 410 or added a discontinuity.
 
 | The proxy, and the keyframe interval | Filler, s: 0001eadc | Now | Largest overlap of dates, s: 0001eadc | Now |
 | --- | --- | --- | --- | --- |
@@ -65,6 +65,8 @@ ffmpeg sent RTMP through a proxy that held its bytes, and two edges were polled.
 | Stays late by 4 s (1 s), 7 s (2 s) or 12 s (4 s), and catches up 10 s later | 5, 9, 17 | 4.3, 8.3, 17.3 | 1.0 | 0.3 |
 
 The edges listed different URIs under 2 to 4 numbers in three of these 18 runs: both releases at a pause of 12 s, and this one at 4 s, which three repeats did not show again. Which URIs they were was not recorded.
+
+With one edge of each release and stated pauses adopted, nine runs had no 410. Seven had the same URIs. A pause of 12 s gave filler of other lengths, and after a catch-up the timestamps differed by 0.7 s.
 
 ## Show IDs
 
