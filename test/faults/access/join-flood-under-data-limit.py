@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""AC10, AC13: an HTTPS relay with up to 1,000 viewers, RSA, a data limit of 192 MB and two busy cores gets 2,000 joins a second.
+"""AC10, AC13: an HTTPS relay with RSA, a data limit of 192 MB and two busy cores gets 2,000 joins a second.
 
-It must not exit, nor close an admitted viewer. CONTROL=1 leaves the flood out.
+It must not exit, nor close any of its up to 1,000 admitted viewers. CONTROL=1 leaves the flood out.
 """
 
 import asyncio
@@ -59,7 +59,7 @@ async def run_case() -> None:
             tasks.append(asyncio.create_task(watch_stream(read_times, len(tasks))))
         await asyncio.sleep(0.005)
     if len(read_times) < MIN_ADMITTED_COUNT:
-        report_verdict([f"{len(read_times)} viewers were admitted within 20 s, expected at least {MIN_ADMITTED_COUNT}"], "")
+        report_verdict([f"{len(read_times)} viewers were admitted, expected at least {MIN_ADMITTED_COUNT}"], "")
     for index in range(BUSY_LOOP_COUNT):
         start_process(f"busy-{index}", [*RELAY_AFFINITY, "sh", "-c", "while :; do :; done"])
     flood_start.set()
@@ -71,7 +71,7 @@ async def run_case() -> None:
             report_verdict([f"{list_exited_nodes()} exited after {peak_mib} MiB of data: {cause}"], "")
         peak_mib = max(peak_mib, get_memory_mib(RELAY, "VmData"))
     lost_count = sum(time.monotonic() - read_time > 4 for read_time in read_times.values())
-    summary = f"{lost_count} of {len(read_times)} admitted viewers have no media; the relay had at most {peak_mib} MiB of data"
+    summary = f"{lost_count} of {len(read_times)} viewers have no media; the relay's data peaked at {peak_mib} MiB"
     report_verdict([summary] if lost_count else [], summary)
 
 
