@@ -6,6 +6,7 @@ SEED ?= $(shell date +%s)
 COUNT ?= 1
 FUZZ_TIME ?= 20000x
 UNIT_PACKAGES = ./client/... ./cmd/... ./internal/...
+VIDEO_PACKAGES ?= ./test/video/... ./test/dashboard/... ./test/cdn/...
 # These simulate whole seeds, each in one goroutine, and take minutes under the race detector.
 SEED_TESTS = ^Test(SeedRepeatsExactly|SeedRunsEveryKindOfClient|KnownIssues|CrowdsDoNotOverbookTheParents)$$
 
@@ -66,7 +67,7 @@ lint-scripts: ## Lint the fault cases and other scripts; needs ruff, shellcheck,
 	cd test/faults/player && ../../../web/node_modules/.bin/eslint .
 
 test-video: ## Test real encoders, players and the dashboard; needs ffmpeg, OBS, Xvfb, GStreamer, Chromium and npm
-	.ci/repeat-failures go test -v -count 1 -p 1 -parallel 8 -timeout 40m -tags video $(ARGS) ./test/video/... ./test/dashboard/... ./test/cdn/...
+	.ci/repeat-failures go test -v -count 1 -p 1 -parallel 8 -timeout 40m -tags video $(ARGS) $(VIDEO_PACKAGES)
 
 test-restart: ## Restart every node twice under load, while rotating the keys
 	go test -v -count 1 -tags slow -run RollingRestart ./test/operations
