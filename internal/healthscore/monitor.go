@@ -85,7 +85,9 @@ func NewMonitor(interval time.Duration) *Monitor {
 func (m *Monitor) Observe(now time.Time, evidence *Evidence) (isNewFault bool) {
 	delay := m.getTickDelay(now)
 	m.observedAt = now
-	m.hintAge += m.interval
+	if m.hintAge += m.interval; m.hintAge >= hintTimeout {
+		m.hint.FailoverCount, m.hint.IsFaultShared = 0, false
+	}
 	if delay > disturbingDelay || evidence.IsShortOfCPU {
 		m.score.RecordDisturbance(now)
 	}
@@ -161,8 +163,7 @@ func (m *Monitor) addSample(evidence *Evidence, delay time.Duration) (total samp
 
 func (m *Monitor) recordFault(now time.Time, description string, hasFailedClients bool) (isNew bool) {
 	m.faultAt = now
-	isShared := m.hint.IsFaultShared && m.hintAge < hintTimeout
-	if isShared || !hasFailedClients && m.score.GetLevel(now) == 0 {
+	if m.hint.IsFaultShared || !hasFailedClients && m.score.GetLevel(now) == 0 {
 		m.score.RecordDisturbance(now)
 		return false
 	}

@@ -200,3 +200,15 @@ func TestPenaltyAppliesWithoutTheDirectory(t *testing.T) {
 	confirmed.requireFactor(t, 0, "did not run")
 	unconfirmed.requireFactor(t, blindRelief, "did not run")
 }
+
+func TestOldFailoversBlameNobodyWhileTheDirectoryIsDown(t *testing.T) {
+	tier := newTestTier(10)
+	r := tier.relays[1]
+	tier.failovers = []topology.Failovers{{Tag: topology.ComputeTag(topology.HashString(r.node.ID)), Count: 80}}
+	tier.run(time.Second)
+	tier.isDirectoryDown = true
+	tier.run(hintTimeout)
+	r.evidence.DepartureCount = 80
+	tier.run(time.Second)
+	r.requireFactor(t, 1, "")
+}

@@ -21,6 +21,8 @@ const (
 	failoverPeriod = 3 * time.Second
 	// maxReportedTagCount leaves out the single failovers of clients with paths that fail.
 	maxReportedTagCount = 16
+	// While the directory is down, the other relays' penalties are forgotten maxPenaltyAge after its last hint.
+	maxPenaltyAge = 2 * healthscore.BasePenalty
 	// Displaced viewers fill a relay that pauses to maxWithheldShare of its capacity. They arrive together and two
 	// segments behind, and must have caught up before its next pause.
 	maxWithheldShare = 0.5
@@ -39,6 +41,7 @@ type health struct {
 	failovers [2]map[Tag]int
 	rotatedAt time.Time
 
+	hintedAt       time.Time
 	silentParentAt time.Time             // see observeSilentParents
 	outsideReserve float64               // see sumOutsideReserve; it is current only while there are penalties
 	demotedIDs     atomic.Pointer[IDSet] // see GetDemotedIDs
@@ -51,6 +54,9 @@ func (c *Controller) observeHealth(now time.Time) {
 	evidence.ArrivalCount, h.arrivalCount = h.arrivalCount, 0
 	h.hasNewFault = h.monitor.Observe(now, &evidence) || h.hasNewFault
 	c.applyHealthFactor()
+	if len(c.cluster.penalized) > 0 && now.Sub(h.hintedAt) > maxPenaltyAge {
+		c.rankPeers(&topology.Loads{})
+	}
 	if now.Sub(h.rotatedAt) >= failoverPeriod {
 		h.failovers, h.rotatedAt = [2]map[Tag]int{{}, h.failovers[0]}, now
 	}
@@ -159,7 +165,16 @@ func (c *Controller) isHealthyEnough(now time.Time, client *Client) bool {
 
 // applyHealthHint passes loads.Health to the relay's own score, and ranks the peers by theirs.
 func (c *Controller) applyHealthHint(loads *topology.Loads) {
-	k, hint, isListed := &c.cluster, &loads.Health, false
+	isSelf := func(penalty topology.Penalty) bool { return penalty.NodeID == c.self.ID }
+	c.health.monitor.SetHint(&loads.Health, slices.ContainsFunc(loads.Health.Penalties, isSelf))
+	c.applyHealthFactor()
+	c.health.hintedAt = loads.ReceivedAt
+	c.rankPeers(loads)
+}
+
+// rankPeers replaces the peers' penalties by those of loads.
+func (c *Controller) rankPeers(loads *topology.Loads) {
+	k := &c.cluster
 	hadPenalties := len(k.penalized) > 0
 	for _, p := range k.penalized {
 		p.penaltyShare = 0
@@ -167,8 +182,7 @@ func (c *Controller) applyHealthHint(loads *topology.Loads) {
 	k.penalized = k.penalized[:0]
 	k.withheld.reset()
 	demotedIDs := IDSet{}
-	for _, penalty := range hint.Penalties {
-		isListed = isListed || penalty.NodeID == c.self.ID
+	for _, penalty := range loads.Health.Penalties {
 		if p := k.peersByID[penalty.NodeID]; p != nil {
 			p.penaltyShare = 1 - float64(penalty.Percent)/100
 			k.penalized = append(k.penalized, p)
@@ -180,8 +194,6 @@ func (c *Controller) applyHealthHint(loads *topology.Loads) {
 			}
 		}
 	}
-	c.health.monitor.SetHint(hint, isListed)
-	c.applyHealthFactor()
 	if hadPenalties || len(k.penalized) > 0 {
 		k.indexFallbacks()
 		k.withheld.budget, c.health.outsideReserve = k.withheld.getTotal(), c.sumOutsideReserve(loads)

@@ -28,6 +28,19 @@ func TestPenalizedPeerIsNoFallback(t *testing.T) {
 	}
 }
 
+func TestPeersPenaltiesExpireWithoutTheDirectory(t *testing.T) {
+	c := newTestCluster(6, 1)
+	relay, loads := c.relays["edge-0"], topology.Loads{ReceivedAt: c.now}
+	loads.Health.Penalties = []topology.Penalty{{NodeID: "edge-1"}}
+	relay.SetLoads(&loads)
+	for elapsed := TickInterval; elapsed <= maxPenaltyAge+time.Second; elapsed += TickInterval {
+		relay.Tick(c.now.Add(elapsed), &c.evidence)
+		if isUsable := relay.AreFallbacksUsable([]string{"edge-1"}); isUsable != (elapsed > maxPenaltyAge) {
+			t.Fatalf("%v after the last hint, edge-1 is a usable fallback: %v", elapsed, isUsable)
+		}
+	}
+}
+
 func TestPausedRelayTakesResumesButNewcomersOnlyByASlowStart(t *testing.T) {
 	c := newTestCluster(6, 1)
 	relay := c.relays["edge-0"]
