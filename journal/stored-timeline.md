@@ -77,3 +77,9 @@ A counter would have to be read from the previous show's records, which a refill
 
 The writer first compared only numbers with the filler. Segments of 0.5 s take two numbers a second, so after an undated pause the numbers sufficed while the timestamps still overlapped the filler, and the window diverged.
 It now requires room in both. The test passed 3,000 cases before a longer wait for backlogs exposed this, and 18,000 after the fix.
+
+## A bug that another reader found
+
+A relay that stalled for 6 s across a change of resolution made its edges answer 410, in 3 of 3 runs; 0001eadc did not. Each epoch has a new writer, which took the hall's newest segment for the one that filler follows.
+But that segment had come too late for any playlist. The halls now track the last listed segment too (`Follower`), and tell it to each writer. The first guess, that filler was counted only until a late segment's capture, was a second bug, and fixing it alone left 2 of 3 runs failing.
+The extended property test then failed once in about 10,000 cases: a date could overlap filler that fell due while a relay waited for a hole. After that fix it passed 64,000.

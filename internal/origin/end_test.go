@@ -160,12 +160,20 @@ func TestHallReportsABackfillThatConnectsAfterARestart(t *testing.T) {
 	waitForRecording(0, true)
 }
 
-func TestAnnouncedEndSurvivesAPowerLoss(t *testing.T) {
+func TestAnnouncedEndSurvivesAPowerLoss(t *testing.T) { checkEndDurability(t, false) }
+
+func TestResumeThatOnlyEndsIsNotReportedAsInput(t *testing.T) { checkEndDurability(t, true) }
+
+func checkEndDurability(t *testing.T, isResumed bool) {
 	shard := newShard(t)
 	shard.InputlessShows = []string{"shop"}
 	hall := shard.startHall("a", storetest.NewDisk())
 	broadcast := hall.dialIngest().open("shop", 1, wire.OpenAccepted)
 	broadcast.storeSegments(0, 1)
+	if isResumed {
+		broadcast.Send(wire.Close{ID: broadcast.id})
+		broadcast = broadcast.open("shop", 1, wire.OpenAccepted, setResume)
+	}
 	diskResumed := make(chan struct{})
 	resumeDisk := sync.OnceFunc(func() { close(diskResumed) })
 	defer resumeDisk()
@@ -181,7 +189,7 @@ func TestAnnouncedEndSurvivesAPowerLoss(t *testing.T) {
 	waitUntil(t, "the hall syncs the end", isSyncing.Load)
 	report := hall.GetReport(true)
 	isReported := report.EndedEpochs["shop"] != 0 || report.StoredEnds["shop"].EndedEpoch != 0 || len(report.Streams) != 1
-	if isReported || len(broadcast.endResults) > 0 {
+	if isReported || report.Streams[0].Interrupted != isResumed || len(broadcast.endResults) > 0 {
 		t.Fatalf("before the sync, the hall has sent %d results and reports %+v", len(broadcast.endResults), report)
 	}
 	resumeDisk()

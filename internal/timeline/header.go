@@ -73,6 +73,9 @@ type Tail struct {
 	ClusterEndTime time.Time
 	// IsLive: its broadcaster may send more until a takeover has been confirmed.
 	IsLive bool
+	// Base is the earlier segment that relays' filler follows, or nil if that is this one; see Follower. It has only
+	// Header and Age.
+	Base *Tail
 }
 
 // NewStoredTail returns the tail of a segment whose age is not known.

@@ -61,17 +61,25 @@ func (w *Writer) chooseFirstNumber(startedAt time.Time) uint64 {
 // startTimeline completes the position of a segment that follows a discontinuity.
 func (w *Writer) startTimeline(next *Header, position Position, startedAt time.Time) Position {
 	previous, base, silence := w.locate(w.last), w.locate(w.base), startedAt.Sub(w.base.endedAt)
-	fillerCount := w.base.countFiller(silence + timing.MaxSegmentDuration)
+	// Filler continues until the segment arrives, which for a backlog is long after its capture.
+	fillerCount := w.base.countFiller(max(silence+timing.MaxSegmentDuration, w.chunkAt.Sub(w.base.endedAt)))
 	lowest, chosen := max(previous.Number, base.Number+fillerCount)+1, w.chooseFirstNumber(startedAt)
 	isListable := func(number uint64) bool { return number >= lowest && number <= max(chosen, lowest)+maxSpareCount }
-	if carried := w.carryNumber(next); w.IsContinuation && isListable(carried) {
+	carried := w.carryNumber(next) + uint64(max(next.Pause-w.last.Pause, 0)/time.Second)
+	if w.IsContinuation && isListable(carried) {
 		position.Number = carried
 	} else if !isListable(position.Number) {
 		position.Number = max(chosen, lowest)
 	}
 	_, gapAfterLast := w.last.measureGapsTo(next)
 	_, gapAfterBase := w.base.measureGapsTo(next)
-	fillerDuration := time.Duration(fillerCount) * GetFillerDuration(w.base.Duration)
+	// A relay waits for the numbers before next as for a hole, in which the first filler can fall due. Each other
+	// number takes short filler.
+	freeCount := position.Number - base.Number - 1
+	dueCount := max(fillerCount, min(w.base.countFiller(silence+timing.MaxSegmentDuration+timing.HoleTimeout), 1))
+	dueCount = min(dueCount, freeCount)
+	fillerDuration := time.Duration(dueCount) * GetFillerDuration(w.base.Duration)
+	fillerDuration += time.Duration(freeCount-dueCount) * Tolerance
 	overlap := max(previous.DateShift-gapAfterLast, base.DateShift+fillerDuration-gapAfterBase)
 	if overlap > dateTolerance {
 		position.DateShift = max(overlap, base.DateShift+silence-gapAfterBase).Truncate(time.Millisecond)
@@ -107,18 +115,6 @@ func (w *Writer) adoptStatedPause(next *Header, position Position, startedAt tim
 		position.TimeShift += time.Duration(addedCount) * time.Second
 	}
 	return position
-}
-
-// measureRoom returns the numbers and the decode time that lie between w.base and next at position. Filler before a
-// discontinuity needs no time.
-func (w *Writer) measureRoom(next *Header, position Position) (freeCount uint64, freeTime time.Duration) {
-	base := w.locate(w.base)
-	freeCount = max(position.Number, base.Number+1) - base.Number - 1
-	if position.Discontinuity != base.Discontinuity {
-		return freeCount, time.Duration(freeCount) * timing.MaxSegmentDuration
-	}
-	mediaGap, _ := w.base.measureGapsTo(next)
-	return freeCount, mediaGap + position.TimeShift - base.TimeShift
 }
 
 // leaveRoomForFiller moves a keyframe behind the filler that relays have listed during a pause of the input.

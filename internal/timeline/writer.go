@@ -39,23 +39,6 @@ const (
 // Clock is one instant on a gateway's monotonic clock and on the cluster's.
 type Clock struct{ Local, Cluster time.Time }
 
-// mark is a segment that relays may have been shown. Its times are local.
-type mark struct {
-	Header
-	endedAt, arrivedAt time.Time // of its capture so far, and of its latest chunk
-	isEstimated        bool      // from a Tail with ClusterEndTime
-	isLive             bool      // see Tail
-}
-
-// countFiller returns the most filler that a relay lists after m if the next segment arrives elapsed after it.
-func (m *mark) countFiller(elapsed time.Duration) uint64 {
-	overdue := elapsed + arrivalMargin - FillerTimeout
-	if overdue < 0 {
-		return 0
-	}
-	return uint64(overdue/GetFillerDuration(m.Duration)) + 1
-}
-
 // Writer writes the entries of one broadcaster's connection. It follows a payload's own numbers wherever every relay
 // can list those, since relays of release 0001eadc know no others. In doubt it raises a number: filler can cover a
 // rise, and nothing a fall. The zero value knows no segment.
@@ -63,9 +46,8 @@ type Writer struct {
 	// IsContinuation: the epoch continues the input of an earlier one.
 	IsContinuation bool
 
-	entries Timeline
-	// last is the newest segment. base is the newest that every relay has listed, and that filler would follow.
-	last, base *mark
+	Follower
+	last *mark // the newest segment
 	// needsEntry: the latest entry has replaced another, which a hall's disk keeps.
 	needsEntry              bool
 	chunkAt, silenceEndedAt time.Time
@@ -90,7 +72,10 @@ func (w *Writer) Inform(now Clock, entries []Entry, tail *Tail) {
 	if age <= MaxInterruption && (isNewer || isBetter) {
 		endedAt := now.Local.Add(-age)
 		w.last = &mark{tail.Header, endedAt, endedAt, isEstimated, tail.IsLive}
-		w.base = w.last
+		if w.setBase(w.last); tail.Base != nil {
+			endedAt = now.Local.Add(-tail.Base.Age)
+			w.setBase(&mark{Header: tail.Base.Header, endedAt: endedAt, arrivedAt: endedAt})
+		}
 	}
 }
 
@@ -137,25 +122,11 @@ func (w *Writer) AddChunk(now Clock, broadcast *segment.Broadcast, chunk *segmen
 	if end := chunk.Offset + chunk.Duration; w.last != nil && w.last.Sequence == sequence && end > w.last.Duration {
 		w.last = &mark{Header: w.last.Header, endedAt: endedAt, arrivedAt: now.Local}
 		w.last.Duration = end
-		if w.base == nil || chunk.EndsSegment() && w.isListedEverywhere(w.last) {
-			w.base = w.last
+		if w.base == nil || chunk.EndsSegment() {
+			w.addComplete(w.last)
 		}
 	}
 	return written
-}
-
-func (w *Writer) locate(m *mark) Position { return w.entries.Locate(&m.Header) }
-
-// isListedEverywhere reports whether a complete segment is ahead of all filler, and decodable.
-func (w *Writer) isListedEverywhere(complete *mark) bool {
-	fillerCount := w.base.countFiller(complete.arrivedAt.Sub(w.base.arrivedAt))
-	if complete.IsOpaque || complete.Sequence == w.base.Sequence {
-		return complete.IsOpaque || fillerCount == 0
-	}
-	freeCount, freeTime := w.measureRoom(&complete.Header, w.locate(complete))
-	fillerTime := time.Duration(fillerCount) * GetFillerDuration(w.base.Duration)
-	isAhead := fillerCount == 0 || freeCount >= fillerCount && freeTime >= fillerTime-Tolerance
-	return isAhead && (complete.Independent || freeCount == 0)
 }
 
 // startSegment returns the entry of the segment whose capture began at startedAt, or nil if it needs none.

@@ -18,6 +18,7 @@ type testInput struct {
 	Writer
 	now        time.Time
 	clockError time.Duration
+	lateness   time.Duration // from the end of a capture until its arrival
 	next       Header
 	last       Header
 }
@@ -32,7 +33,7 @@ func (i *testInput) getClock() Clock { return Clock{Local: i.now, Cluster: i.now
 func (i *testInput) sendSegments(t *testing.T, count int) Position {
 	for range count {
 		sent := segment.Segment{
-			Sequence: i.next.Sequence, CaptureTime: i.now.Add(i.clockError), Duration: time.Second,
+			Sequence: i.next.Sequence, CaptureTime: i.now.Add(i.clockError - i.lateness), Duration: time.Second,
 			Payload: media.AppendPayloadHeader(nil, media.AppendInit(nil, nil), i.next.StartTime, i.next.Numbers),
 		}
 		if err := media.SetPause(sent.Payload, i.next.Pause); err != nil {
@@ -43,7 +44,7 @@ func (i *testInput) sendSegments(t *testing.T, count int) Position {
 		i.AddChunk(i.getClock(), &broadcast, &segment.Chunk{
 			Anchor:   segment.Anchor{Index: sent.Sequence.Index(), CaptureTime: sent.CaptureTime},
 			Duration: sent.Duration, Keyframe: true, Parts: [][]byte{sent.Payload},
-		}, 0)
+		}, i.lateness)
 		var err error
 		if i.last, _, err = ParseHeader(&sent, segment.FormatFMP4); err != nil {
 			t.Fatal(err)
@@ -108,6 +109,20 @@ func TestPayloadNumbersStandOnlyIfEveryRelayCanListThem(t *testing.T) {
 		next.Inform(next.getClock(), previous.entries, &Tail{Header: previous.last, Age: 10 * time.Second})
 		if actual := next.sendSegments(t, 1); actual != expected {
 			t.Errorf("a payload with %+v gets %+v, expected %+v", proposed, actual, expected)
+		}
+	}
+}
+
+// The segment arrives 7 s after the previous one, by when relays have listed up to four fillers.
+func TestLateSegmentOfANewTimelineFollowsTheFillerUntilItsArrival(t *testing.T) {
+	for proposed, expected := range map[uint64]uint64{503: 505, 506: 506} {
+		previous := newTestInput(testStart, 1, media.Numbers{Sequence: 491, Discontinuity: 1})
+		previous.sendSegments(t, 10)
+		next := newTestInput(previous.now.Add(6*time.Second), 2, media.Numbers{Sequence: proposed, Discontinuity: 2})
+		next.lateness = 3 * time.Second
+		next.Inform(next.getClock(), previous.entries, &Tail{Header: previous.last, Age: 6 * time.Second})
+		if actual := next.sendSegments(t, 1).Number; actual != expected {
+			t.Errorf("a payload with the number %d gets %d, expected %d", proposed, actual, expected)
 		}
 	}
 }

@@ -30,6 +30,9 @@ func (m TimelineUpdate) AppendFrame(buffer []byte) []byte {
 	}
 	if e.PutBool(m.Tail != nil); m.Tail != nil {
 		e.putTail(m.Tail)
+		if e.PutBool(m.Tail.Base != nil); m.Tail.Base != nil {
+			e.putTail(m.Tail.Base)
+		}
 	}
 	return e.EndFrame()
 }
@@ -42,7 +45,9 @@ func ParseTimelineUpdate(frame Frame) (TimelineUpdate, error) {
 		m.Entries = append(m.Entries, d.GetTimelineEntry())
 	}
 	if d.GetBool() {
-		m.Tail = d.getTail()
+		if m.Tail = d.getTail(); d.GetBool() {
+			m.Tail.Base = d.getTail()
+		}
 	}
 	return m, d.Err()
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/origin/history"
 	"github.com/vokalo-live/vokalo/internal/origin/store"
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/timeline"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -55,6 +56,7 @@ func (g *Gateway) handleChunk(attached *attachment, prefix wire.ChunkPrefix) err
 	g.hall.activateLocked(attached)
 	attached.isAdmitted = true
 	if !cut.isBackfill {
+		attached.stream.lacksInput = false
 		if err := attached.chargeOverlap(g.chunk.Duration, now); err != nil {
 			return err
 		}
@@ -132,6 +134,9 @@ func (h *Hall) handleSegmentLocked(attached *attachment, cut cutSegment) {
 		h.metrics.throttledSegments.Inc()
 	default:
 		stream.live.PublishParts(cut.prefixes, now.Sub(cut.endedAt))
+		if header, _, err := timeline.ParseHeader(&cut.prefixes[0].Segment, attached.broadcast.Format); err == nil {
+			stream.follower.AddSegment(stream.live.GetTimeline(), header, now, now.Sub(cut.endedAt))
+		}
 		stream.shareTimeline(attached, now)
 	}
 	if attached.needsDescription || sequence.Index()%descriptionInterval == descriptionInterval-1 {

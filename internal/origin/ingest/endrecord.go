@@ -75,6 +75,11 @@ func (s *streamState) isEndUnsynced() bool {
 	return s.State == wire.StateEnded && s.unsyncedEndEpoch == s.Broadcast.Epoch
 }
 
+// isReportedInterrupted also holds while the end of a resume that sent nothing else is unsynced. That is no recovery.
+func (s *streamState) isReportedInterrupted() bool {
+	return s.State == wire.StateInterrupted || s.isEndUnsynced() && s.lacksInput
+}
+
 func (a *attachment) sendEndResult(isStored bool) {
 	a.gateway.conn.Send(wire.EndResult{ID: a.id, IsStored: isStored})
 }

@@ -279,7 +279,7 @@ func (h *Hall) FillReport(report *topology.Report, includeStreams bool) {
 			renditions := stream.Broadcast.Renditions
 			report.Streams = append(report.Streams, topology.StreamReport{
 				Stream: stream.name, Epoch: stream.Broadcast.Epoch, Show: stream.show,
-				Interrupted: stream.State == wire.StateInterrupted, AwaitsUpgrade: stream.awaitsUpgrade(),
+				Interrupted: stream.isReportedInterrupted(), AwaitsUpgrade: stream.awaitsUpgrade(),
 				Bitrates:     topology.BitrateRange{Lowest: renditions[0].Bitrate, Highest: renditions[len(renditions)-1].Bitrate},
 				TotalBitrate: stream.Broadcast.SumBitrates(), CutGateway: stream.cutGateway,
 			})

@@ -8,6 +8,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/origin/store"
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/timeline"
 	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -28,14 +29,15 @@ type streamState struct {
 	live *live.Stream // nil before the first open is decided
 
 	isLoaded        bool
-	opening         []*attachment    // their Open waits for isLoaded
-	lowestEpoch     uint32           // every lower one is fenced
-	refusedEpoch    uint32           // the highest that an operator or a conflict has ended, or 0; see refuseBackfills
-	unadmittedEpoch uint32           // the highest that only a backfill has opened, whose ticket must not pass admission
-	endedEpoch      uint32           // the highest that reached wire.StateEnded and was not attached again, or 0
-	lastStored      segment.Sequence // the highest durable segment of the highest epoch that has one, or 0
-	lastAnnounced   segment.Sequence // the highest wire.Close.LastUnacked
-	storedTimeline  storedTimeline   // see readTimeline
+	opening         []*attachment     // their Open waits for isLoaded
+	lowestEpoch     uint32            // every lower one is fenced
+	refusedEpoch    uint32            // the highest that an operator or a conflict has ended, or 0; see refuseBackfills
+	unadmittedEpoch uint32            // the highest that only a backfill has opened, whose ticket must not pass admission
+	endedEpoch      uint32            // the highest that reached wire.StateEnded and was not attached again, or 0
+	lastStored      segment.Sequence  // the highest durable segment of the highest epoch that has one, or 0
+	lastAnnounced   segment.Sequence  // the highest wire.Close.LastUnacked
+	storedTimeline  storedTimeline    // see readTimeline
+	follower        timeline.Follower // of the shown segments
 	unsyncedCount   int
 	filter          liveFilter
 	hashes          hashCache
@@ -56,6 +58,7 @@ type streamState struct {
 	offeredAt      time.Time     // of the latest upgrade offer
 
 	ending           []*attachment // closed with an end that is deferred, and so not yet answered
+	lacksInput       bool          // no live chunk has followed the latest interruption
 	unsyncedEndEpoch uint32        // see isEndUnsynced
 }
 
@@ -328,11 +331,12 @@ func (t *table) setState(stream *streamState, next wire.StreamState, now time.Ti
 	}
 	t.updateLoads(stream, -1)
 	if next == wire.StateEnded {
-		stream.endedEpoch = stream.Broadcast.Epoch
+		stream.endedEpoch, stream.follower = stream.Broadcast.Epoch, timeline.Follower{}
 	} else if next == wire.StateLive && stream.endedEpoch == stream.Broadcast.Epoch {
 		stream.endedEpoch = 0
 	}
 	stream.State, stream.changedAt, stream.cutGateway = next, now, ""
+	stream.lacksInput = stream.lacksInput || next == wire.StateInterrupted
 	t.updateLoads(stream, 1)
 	t.listener.setStatus(stream)
 }

@@ -98,6 +98,7 @@ func (a *attachment) describeTimeline(now time.Time) wire.TimelineUpdate {
 	tail := stream.storedTimeline.tail
 	if newest := stream.live.GetNewestEntry(0); newest != nil {
 		tail = &timeline.Tail{Header: parseHeader(&newest.Segment), Age: now.Sub(newest.EndedAt)}
+		tail.Base = stream.follower.GetBase(&tail.Header, now)
 		tail.IsLive = a.state == attachmentStandby && a.isUnconfirmedTakeover() && stream.State == wire.StateLive
 	}
 	if tail != nil && tail.Sequence.Epoch() <= stream.endedEpoch && stream.endedEpoch < a.broadcast.Epoch {

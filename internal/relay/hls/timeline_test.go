@@ -23,6 +23,7 @@ type timelineSimulation struct {
 	checker  *conformance.Checker
 	tail     timeline.Header
 	tailAt   time.Duration
+	follower timeline.Follower        // the hall's
 	numbered map[uint64]playlist.Item // the first item that any window has listed under each number
 
 	sequence               segment.Sequence
@@ -69,7 +70,9 @@ func (s *timelineSimulation) changeGateway() {
 	previous := s.writer
 	s.writer = &timeline.Writer{}
 	if previous != nil {
-		s.writer.Inform(s.getClock(), previous.GetEntries(), &timeline.Tail{Header: s.tail, Age: s.now - s.tailAt})
+		tail := timeline.Tail{Header: s.tail, Age: s.now - s.tailAt}
+		tail.Base = s.follower.GetBase(&s.tail, s.getClock().Local)
+		s.writer.Inform(s.getClock(), previous.GetEntries(), &tail)
 	}
 }
 
@@ -118,6 +121,7 @@ func (s *timelineSimulation) sendSegment(stall time.Duration) (isKeyframe bool) 
 	}
 	s.advanceWindows()
 	s.tail, _, _ = timeline.ParseHeader(&sent, broadcast.Format)
+	s.follower.AddSegment(s.writer.GetEntries(), s.tail, s.getClock().Local, 0)
 	s.tailAt, s.captureTime = s.now, s.captureTime+s.duration
 	s.skipSegment()
 	return sent.Independent
@@ -157,7 +161,9 @@ func TestRelaysAgreeWhateverTheBroadcasterStates(t *testing.T) {
 					s.captureTime += silence
 				}
 			case "stall":
-				s.sendSegment(silence)
+				if s.sendSegment(silence); rapid.Bool().Draw(t, "ends in a new epoch") {
+					s.connect()
+				}
 			case "skip":
 				for range rapid.IntRange(1, 8).Draw(t, "skipped count") {
 					s.skipSegment()
