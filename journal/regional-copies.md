@@ -81,3 +81,31 @@ from 7 to 65 MB in one run, and the full ones needed most of a second for each b
 
 Of the bytes on the site's link before the weights, 79% were one copy for each region, 12% further copies, 8% headers and control, and 2% a segment that an
 edge had dropped and fetched again. Keeping the last segment for a second would save that 2%.
+
+## Results
+
+Real processes, on a shared 32-core machine. The limits are a reach of 0.90, and 0.38 site bits, or 0.6375 with 12 regions.
+
+| File | Seed | Build | Cores | Reach | Site bits | Note |
+| --- | --- | --- | --- | --- | --- | --- |
+| `swipe-feed` | 505 | 0001eadc | 6 | 0.241 | | |
+| | 505 | Shortly before d9d60ab6 | 16 | 0.882 | 0.376 | |
+| | 506 | c77c4de8 | 14 | 0.878 | 0.358 | |
+| | 507 | c77c4de8 | 14 | 0.889 | 0.362 | |
+| | 505 | c77c4de8 | 16 | 0.763 | 0.531 | The cores were 72% busy, and edges queued newcomers |
+| 12 regions, no site limit | 505, 506, 507 | c77c4de8 | 16 | 0.919, 0.960, 0.918 | 0.575, 0.531, 0.568 | Passed |
+| | 505 | c77c4de8 | 14 | 0.897 | 0.758 | The cores were 65% busy, and edges queued newcomers |
+
+Six further runs on another machine were void, with 19 to 40% of its CPU stolen. Shorter and earlier runs on 6 to 10 busy cores had a reach as low as 0.17.
+Where that was traced, the edges' CPU limit had queued the newcomers.
+
+**`swipe-feed` still misses its reach by 1 to 2 points.** Nobody is refused; segments are late. The burst of all sellers needs over half a second on the site's link, and
+overflows its queue about 400 times in each second. Two changes were tried against that, in one valid run each:
+
+| Change | Deterministic: reach, site bits | Real processes |
+| --- | --- | --- |
+| Read the links every 20 ms after any delivery | Not modelled | 0.880, 0.379 |
+| Pull the higher renditions in parts from 6 / 3 / 1 viewers | 0.860, 0.354 → 0.880, 0.360 / 0.890, 0.373 / 0.897, 0.382 | 0.798, 0.540 from 6 viewers, together with the first row |
+
+Neither is kept. What is left to try is pacing each parent to its share of the link, in the order of viewers for each byte across all of its subscribers.
+The queue would then form in the process, where it can be ordered.
