@@ -96,7 +96,7 @@ Real processes, on a shared 32-core machine. The limits are a reach of 0.90, and
 | 12 regions, no site limit | 505, 506, 507 | c77c4de8 | 16 | 0.919, 0.960, 0.918 | 0.575, 0.531, 0.568 | Passed |
 | | 505 | c77c4de8 | 14 | 0.897 | 0.758 | The cores were 65% busy, and edges queued newcomers |
 
-Six further runs on another machine were void, with 19 to 40% of its CPU stolen. Shorter and earlier runs on 6 to 10 busy cores had a reach as low as 0.17.
+Six further runs of the product, and four of the variants below, on another machine were void, with 19 to 40% of its CPU stolen. Shorter and earlier runs on 6 to 10 busy cores had a reach as low as 0.17.
 Where that was traced, the edges' CPU limit had queued the newcomers.
 
 **`swipe-feed` still misses its reach by 1 to 2 points.** Nobody is refused; segments are late. The burst of all sellers needs over half a second on the site's link, and
