@@ -93,6 +93,25 @@ func TestAThirdOfTheCloudRelaysCostsNoSegment(t *testing.T) {
 		"action: kill, target: {tier: cloud, select: random, count: 4}, may_lower: true, max_missed_hls: 3"), 0)
 }
 
+// No native viewer shows the loss, and relays that have not seen it redirect segments to the failed ones.
+func TestHLSPlayersAloneShowTheLossOfARegion(t *testing.T) {
+	text := fmt.Sprintf(lossFormat, "r01: 4, r02: 4, r03: 4, r04: 4", 0,
+		"accept_lower_share: 1, players: {hls_steering: 0.5, hls_plain: 0.5}",
+		"action: kill, target: {tier: edge, region: r03}, may_lower: true, max_missed_hls: 3")
+	text = strings.NewReplacer("[10, 1100]", "[10, 950]", "at_s: 24", "at_s: 30").Replace(text)
+	report := runLossScenario(t, topology.ReserveRelay, text).Report
+	if count := report.Violations["session_dropped"]; count > 0 || report.Details.AllowedFalls < 50 {
+		t.Errorf("%d sessions were dropped and %d lowered, expected none and 50 or more", count, report.Details.AllowedFalls)
+	}
+}
+
+func TestRegionThatFitsIsNotLoweredWithoutTheDirectory(t *testing.T) {
+	const faults = `action: kill, target: {tier: directory}}, {at_s: 32, action: kill, target: {tier: edge, region: r03}`
+	text := fmt.Sprintf(lossFormat, fourRegions, 1, "accept_lower_share: 1", faults)
+	text = strings.Replace(text, "[10, 1100]", "[10, 500]", 1)
+	requireLowering(t, runLossScenario(t, topology.ReserveRelay, text), 0)
+}
+
 // The HLS players of a cloud relay leave many holders, which have not failed.
 func TestOneCloudRelayLowersNobody(t *testing.T) {
 	const players = "accept_lower_share: 1, players: {hls_steering: 0.5, hls_plain: 0.5}"

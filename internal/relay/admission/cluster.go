@@ -165,6 +165,7 @@ func (c *Controller) SetLoads(loads *topology.Loads) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.setLoads(loads)
+	c.observeCapacity(loads)
 	c.applyHealthHint(loads)
 	c.updateGatherWeights(loads)
 }
@@ -185,7 +186,6 @@ func (c *Controller) setLoads(loads *topology.Loads) {
 	senders := k.countSenders(loads)
 	c.fillPools(loads, senders)
 	c.setBudgets(loads, senders)
-	c.observeCapacity(loads)
 	c.renewHolds()
 }
 
@@ -324,5 +324,8 @@ func (c *Controller) refreshStaleLoads(now time.Time) {
 		loads.Relays = append(loads.Relays, topology.RelayLoad{NodeID: p.ID, Free: free, ReserveFree: free + p.getReserve()})
 	}
 	c.setLoads(&loads)
+	if c.loss.capacityAt.IsZero() { // one relay's load says less about the cluster than an old hint does
+		c.observeCapacity(&loads)
+	}
 	c.cluster.gateways[0].budget = 0
 }

@@ -141,15 +141,19 @@ func (c *Controller) observeFailover(event failover) {
 	}
 }
 
-// hasFailoverBurst reports whether the latest failovers show the failure of several relays. Weak evidence must exceed what
-// the HLS players of one relay cause, which is about a reserve, and must blame one domain. Players that have lost their
-// own network blame all.
+// hasFailoverBurst reports whether the latest failovers show the failure of several relays. Weak evidence must exceed
+// what the HLS players of one cloud relay cause, which is about a reserve, and must blame one domain. Players that have
+// lost their own network blame all.
 func (c *Controller) hasFailoverBurst() bool {
 	history := &c.loss.failovers
 	if history.isUnusual(&history.strong, 0) {
 		return true
 	}
-	isUnusual := history.isUnusual(&history.all, c.getReserveRate()/c.getMeanViewerRate())
+	explainedCount := 0.0
+	if slices.ContainsFunc(c.cluster.peers, isCloud) || c.loss.hasFailedCloudRelay() {
+		explainedCount = c.getReserveRate() / c.getMeanViewerRate()
+	}
+	isUnusual := history.isUnusual(&history.all, explainedCount)
 	return isUnusual && c.findFailedDomain(&history.all) != ""
 }
 
@@ -250,9 +254,10 @@ func (d *lossDetector) countFailuresByDomain() map[string]int {
 }
 
 func (d *lossDetector) hasFailedCloudRelay() bool {
-	isCloud := func(failed failedRelay) bool { return failed.peer.Tier == topology.TierCloud }
-	return slices.ContainsFunc(d.listFailedRelays(), isCloud)
+	return slices.ContainsFunc(d.listFailedRelays(), func(failed failedRelay) bool { return isCloud(failed.peer) })
 }
+
+func isCloud(p *peer) bool { return p.Tier == topology.TierCloud }
 
 func (d *lossDetector) hasFailed(tag Tag) bool {
 	_, isSuspect := d.suspects[tag]
