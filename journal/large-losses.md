@@ -23,9 +23,18 @@ Inference has four ways to be wrong, and a rule against each:
 - When viewers lose their own network, every relay is named. Each relay then also loses its own viewers, which cancels the evidence.
 - That was not enough for an outage of several seconds, which lowered up to 425 viewers. So a resume is evidence only if its cursor is as recent as a failover leaves it.
 - An HLS player leaves its holder when only the cloud relay of its segments has failed. One cloud relay thus makes many holders look failed. Such failovers count
-  only beyond what one relay can cause.
+  only beyond what one relay can cause, and lower a player only within 2 s of the evidence for that relay's failure. That allowance at first applied without cloud relays too.
+  A fleet of 16 edges with only HLS players then saw a lost region 3 s late, missed 310 to 359 segments and dropped about 43 sessions; now 0 or 1, and none (three seeds).
 
 An outage of one region's viewers that closes none of their connections still looks like the loss of that region. Those viewers are restored 3 s later.
+
+## Result
+
+`vokalo simulate scenarios/region-loss.yaml` passes on seeds 502, 1 and 2, with real processes on 20 cores of an otherwise idle machine, one run each. Its faults allowed 18, 42 and 46 misses.
+Five runs of earlier builds on an overloaded machine failed: one was void, and the others missed 501 to 1,898 segments and dropped 13 to 41 sessions.
+In the deterministic simulator seed 502 passes, and seeds 1 and 2 each miss 4 segments beyond the allowance.
+
+`cloud-reclaim` missed nothing in its one run with real processes, but failed: 7 viewers were lowered 7 s after the kill. The 2 s bound above followed from that.
 
 ## Each step's gain
 

@@ -93,6 +93,13 @@ func TestAThirdOfTheCloudRelaysCostsNoSegment(t *testing.T) {
 		"action: kill, target: {tier: cloud, select: random, count: 4}, may_lower: true, max_missed_hls: 3"), 0)
 }
 
+func TestAThirdOfTheCloudRelaysAtThePeakCostsNativeViewersNoSegment(t *testing.T) {
+	text := fmt.Sprintf(lossFormat, "r01: 2, r02: 2", 12, "accept_lower_share: 0.8, players: {segments: 0.7, parts: 0.3}",
+		"action: kill, target: {tier: cloud, select: most_viewers, count: 4}, may_lower: true")
+	text = strings.NewReplacer("[10, 1100]", "[10, 1400]", "at_s: 24", "at_s: 32").Replace(text)
+	requireLowering(t, runLossScenario(t, topology.ReserveRelay, text), 50)
+}
+
 // No native viewer shows the loss, and relays that have not seen it redirect segments to the failed ones.
 func TestHLSPlayersAloneShowTheLossOfARegion(t *testing.T) {
 	text := fmt.Sprintf(lossFormat, "r01: 4, r02: 4, r03: 4, r04: 4", 0,

@@ -116,7 +116,12 @@ func (c *Controller) RecordFailover(now time.Time, previous Tag) (isDisplaced bo
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.observeFailover(failover{at: now, previous: previous, evidence: WeakEvidence})
-	return c.isDisplaced(now, previous) || c.loss.isLargeLoss(now) && c.loss.hasFailedCloudRelay()
+	// Later, players leave healthy holders for other reasons, such as a handoff.
+	isNewCloudFailure := func(failed failedRelay) bool {
+		return isCloud(failed.peer) && now.Sub(failed.since) < failoverWindow
+	}
+	return c.isDisplaced(now, previous) ||
+		c.loss.isLargeLoss(now) && slices.ContainsFunc(c.loss.listFailedRelays(), isNewCloudFailure)
 }
 
 // hasLostRelay reports whether an admitted client's own relay has stopped serving it.
