@@ -85,7 +85,7 @@ var mutations = []mutation{
 	},
 	{
 		name: "inventory", path: "internal/origin/repair/inventory.go",
-		original: "slices.Clone(ranges)", replacement: "slices.Clone(ranges[:0])",
+		original: "slices.Clone(ranges), visitMissing", replacement: "slices.Clone(ranges[:0]), visitMissing",
 		expectedFailure: "acked_segment_lost",
 	},
 }

@@ -1,0 +1,44 @@
+# Checks that changed after 0001eadc
+
+**Problem.** A redesign changes and deletes tests, and their author is a poor judge of whether they are as strict as before. A second model, which wrote none of the
+changes, compared them with 0001eadc. It read them and ran no test, except where a row says so.
+
+## Looser than before
+
+| Check | What it no longer catches | Verdict |
+| --- | --- | --- |
+| `TestTracksAreInSyncAfterAnyFaultOfAClock` | A pause of only the video clock, under 2.2 s | The product has [lost that behaviour](skew-evidence.md). It is a known issue with an expected failure, which covers 0.7 s. Nothing tests 2.0 to 2.2 s |
+| The seeds' [expected failures](gate.md#seeds) | Up to 20 misses in each of 4 seeds of 200 | Wider than the known issues as first written. Only a viewer's first miss was dated, so its later ones passed whatever their cause. No signature compared the viewer's relay or player with the fault, so misses at the edge that takes the shed viewers passed too |
+| `.ci/run` | New fuzz inputs | Deliberate. `make test` replays the corpora |
+| `test/faults/run.py` | Nothing, but two cases share their cores | Its markers read only a case's own script, and missed four cases that start a browser through `player_harness.py` |
+| `TestUpgrade` | A roll from 5e76e0c or 547cd82 under load | Those rolls are no longer promised. The roll from 0001eadc has every check, and fault cases still start both older releases |
+| The judge on several hosts | Misses and drops during a stall of the client's own worker | Counted, and bounded by `excused_share`. On one host a stall still voids the run |
+| `reserve_is_refilled_first` | Its threshold rises by what displaced viewers lack | It applies in more states, and is the same without displaced viewers |
+| `failover_raises_no_cost` | A resume at the rendition of a segment that the viewer holds in part | The protocol requires that |
+
+## As strict
+
+| Check | Reason |
+| --- | --- |
+| `TestFailureNamesTheFaultAndItsEffectFirst` | Stricter: it now refuses a fault that began just after the miss was due |
+| Parallel steps of `.ci/run` | Run with stand-in commands. A nonzero exit, a failure on either side of `&&`, a killed command and a killed subshell were each listed |
+| Recovery after a pause or a saturation | A shared fault keeps the earlier bounds. One relay's fault has the 10 s of its penalty |
+| Repeated faults | Only the first firing has an allowance |
+
+## Removed tests
+
+33 test names are gone. Each has a replacement, or tested a mechanism that is gone.
+
+| Tests of | Now |
+| --- | --- |
+| Remainders, continuations, conversion and `Reconnect` | Gone with [epoch ranges](epoch-ranges.md). `TestInputThatEndsDuringAReopeningIsStoredWhole`, `TestQueuedEpochsAreStoredAfterATakeover` and `TestSuccessorFencesTheWholeRangeButNotItsBackfill` have their promises |
+| Cues across an encoder's epochs | One publisher sends all epochs. `ingest/cue-lost-at-new-epoch.py` remains |
+| Full and exhausted parents | The tests of [reservations](parent-reservations.md) |
+| The wait for a backfill | Gone with the [end record](end-record.md). `TestHallReportsABackfillThatConnectsAfterARestart` and `directory/ended-precedes-backfill.py` check the new events |
+| First numbers and leading gaps | The tests of `internal/timeline`, and `TestLeadingGapsHaveEveryDiscontinuityAndShiftNoTimestamp` |
+| Gathering, and a relay's pause | Renamed |
+
+## Mutations
+
+The `inventory` mutation's source string occurred twice, at 0001eadc too, so that subtest could not build its mutant. It is repaired. Each of the 22 edits now matches
+once and compiles. Whether the seeds still detect them was not run.
