@@ -26,7 +26,7 @@ EXIT_CODE_BUG = 1
 # A case uses a fifth of a core on average, so this many share one set of cores.
 CASES_PER_CORE_SET = 2
 # A script that mentions one of these runs a browser or measures the load of its cores, and gets a set to itself.
-EXCLUSIVE_MARKERS = ("harness.mjs", "browser_harness", "chromium", "sched_getaffinity", "nice")
+EXCLUSIVE_MARKERS = ("harness.mjs", "browser_harness", "start_browser", "chromium", "sched_getaffinity", "nice")
 
 
 @dataclasses.dataclass(frozen=True)

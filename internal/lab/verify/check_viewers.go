@@ -53,11 +53,13 @@ func (r *run) checkViewers(details *Details) {
 func (r *run) addMisses(entry viewerMisses, violationCount int64) {
 	viewer, first, last := entry.viewer, entry.first, entry.last
 	r.clients.Findings.addViolation(MissedSegment, violationCount, first.capturedAt+DeliveryDeadline, func() Example {
-		return viewer.History.newExample("missed %d segments (and %d allowed) from %s (captured at %s, %s) "+
+		example := viewer.History.newExample("missed %d segments (and %d allowed) from %s (captured at %s, %s) "+
 			"to %s (captured at %s); departed at %s; %d viewers alike%s",
 			entry.count, entry.faultAllowedCount, formatSequence(first.sequence), formatTime(first.capturedAt),
 			first.cause, formatSequence(last.sequence), formatTime(last.capturedAt), formatTime(viewer.Departure),
 			viewer.Count, r.describePaths(viewer.Paths))
+		example.LastAtS = (last.capturedAt + DeliveryDeadline).Seconds()
+		return example
 	})
 }
 

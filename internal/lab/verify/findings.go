@@ -13,6 +13,8 @@ const maxExamples = 20
 // Example is one occurrence of a violation, with the detail needed to debug it.
 type Example struct {
 	AtS float64 `json:"at_s"`
+	// LastAtS is when the last of a viewer's missed segments was due, or 0 if that is unknown.
+	LastAtS float64 `json:"last_at_s,omitempty"`
 	// Subject is the client or node, such as "viewer 17".
 	Subject string `json:"subject"`
 	Stream  string `json:"stream,omitempty"`

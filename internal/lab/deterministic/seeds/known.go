@@ -11,7 +11,7 @@ import (
 )
 
 // maxKnownMissCount is the most missed segments that known issues explain in one seed.
-// The report has an example of each up to this count, so every miss is matched to a fault.
+// Up to this count the report has an example for each viewer, whose first and last miss are matched to one fault.
 const maxKnownMissCount = 20
 
 // signature recognises the missed segments of one known issue by the fault that precedes them.
@@ -24,6 +24,8 @@ type signature struct {
 	aftereffectS float64
 	// isLongTailOnly excludes the named channels.
 	isLongTailOnly bool
+	// isLocal excludes viewers that were never at the fault's target.
+	isLocal bool
 }
 
 // signatures are open bugs of the README's known issues. Delete one with its entry there.
@@ -41,13 +43,13 @@ var signatures = []signature{
 		},
 	},
 	{
-		name: "a full relay's CPU slows", aftereffectS: 5,
+		name: "a full relay's CPU slows", aftereffectS: 5, isLocal: true,
 		isTrigger: func(s *scenario.Scenario, _ deterministic.SharedLoads, fault *scenario.Fault) bool {
 			return HasQueue(s.Seed) && fault.Action == scenario.ActionCPULimit
 		},
 	},
 	{
-		name: "an edge's link falls to a tenth under HLS players", aftereffectS: 5,
+		name: "an edge's link falls to a tenth in a cluster with HLS players", aftereffectS: 5, isLocal: true,
 		isTrigger: func(s *scenario.Scenario, _ deterministic.SharedLoads, fault *scenario.Fault) bool {
 			isDeepThrottle := fault.Action == scenario.ActionThrottle && fault.Factor <= 0.1
 			return HasHLS(s.Seed) && isDeepThrottle && fault.Target.Tier == scenario.TierEdge
@@ -89,7 +91,15 @@ func (k *signature) explainsMiss(
 		return false
 	}
 	return slices.ContainsFunc(marks, func(mark verify.FaultMark) bool {
-		isInWindow := mark.StartS <= miss.AtS && miss.AtS <= mark.EndS+k.aftereffectS
-		return isInWindow && k.isTrigger(s, loads, &s.Faults[mark.Index])
+		isInWindow := mark.StartS <= miss.AtS && miss.AtS <= miss.LastAtS && miss.LastAtS <= mark.EndS+k.aftereffectS
+		isInScope := !k.isLocal || wasAtTarget(miss, mark)
+		return isInWindow && isInScope && k.isTrigger(s, loads, &s.Faults[mark.Index])
+	})
+}
+
+func wasAtTarget(miss verify.Example, mark verify.FaultMark) bool {
+	return slices.ContainsFunc(miss.Relays, func(connection string) bool {
+		relay, _, _ := strings.Cut(connection, " ")
+		return slices.Contains(mark.Targets, relay)
 	})
 }

@@ -16,18 +16,20 @@ func TestKnownIssuesExplainOnlyTheirOwnMisses(t *testing.T) {
 		loads         deterministic.SharedLoads
 		otherFailures []string
 	}
-	addMiss := func(stream string, atS float64) func(*run) {
+	addMiss := func(stream string, atS, lastAtS float64) func(*run) {
 		return func(r *run) {
 			examples := r.verdict.Examples
-			examples[verify.MissedSegment] = append(examples[verify.MissedSegment], verify.Example{Stream: stream, AtS: atS})
+			miss := verify.Example{Stream: stream, AtS: atS, LastAtS: lastAtS}
+			examples[verify.MissedSegment] = append(examples[verify.MissedSegment], miss)
 		}
 	}
 	changes := map[string]func(*run){
 		"a link with spare capacity": func(r *run) { r.loads.SiteIngress = 0.7 },
 		"too many misses":            func(r *run) { r.verdict.Violations[verify.MissedSegment] = maxKnownMissCount + 1 },
-		"a miss before the fault":    addMiss("tail-1", 49),
-		"a miss long after it":       addMiss("tail-1", 71),
-		"a miss of the sale":         addMiss("star", 60),
+		"a miss before the fault":    addMiss("tail-1", 49, 60),
+		"a miss long after it":       addMiss("tail-1", 60, 71),
+		"misses of unknown length":   addMiss("tail-1", 60, 0),
+		"a miss of the sale":         addMiss("star", 60, 60),
 		"a broken invariant":         func(r *run) { r.otherFailures = []string{"epoch_is_granted_once at 60 s"} },
 	}
 	for _, promise := range verify.ListPromises() {
@@ -44,7 +46,7 @@ func TestKnownIssuesExplainOnlyTheirOwnMisses(t *testing.T) {
 	findAfter := func(change func(*run)) string {
 		r := &run{loads: deterministic.SharedLoads{SiteIngress: 0.9}, verdict: &verify.Report{
 			Violations: map[verify.Violation]int64{verify.MissedSegment: 3},
-			Examples:   map[verify.Violation][]verify.Example{verify.MissedSegment: {{Stream: "tail-1", AtS: 65}}},
+			Examples:   map[verify.Violation][]verify.Example{verify.MissedSegment: {{Stream: "tail-1", AtS: 65, LastAtS: 66}}},
 			Faults:     []verify.FaultMark{{StartS: 50, EndS: 55}},
 		}}
 		r.verdict.Details.SegmentsOnTime = 1000
@@ -57,6 +59,22 @@ func TestKnownIssuesExplainOnlyTheirOwnMisses(t *testing.T) {
 	for name, change := range changes {
 		if names := findAfter(change); names != "" {
 			t.Errorf("with %s the known issues are %q, expected none", name, names)
+		}
+	}
+}
+
+func TestSlowRelayExplainsOnlyItsOwnViewersMisses(t *testing.T) {
+	s := &scenario.Scenario{Seed: 2, Faults: []scenario.Fault{{Action: scenario.ActionCPULimit}}}
+	for relay, isExpected := range map[string]bool{"edge-1-1": true, "edge-1-10": false} {
+		miss := verify.Example{AtS: 52, LastAtS: 53, Relays: []string{relay + " from 3.000 to 60.000"}}
+		verdict := &verify.Report{
+			Violations: map[verify.Violation]int64{verify.MissedSegment: 2},
+			Examples:   map[verify.Violation][]verify.Example{verify.MissedSegment: {miss}},
+			Faults:     []verify.FaultMark{{Targets: []string{"edge-1-1"}, StartS: 50, EndS: 55}},
+		}
+		names := findKnownIssues(s, deterministic.SharedLoads{}, verdict, []string{"missed_segment: 2"})
+		if (names != "") != isExpected {
+			t.Errorf("a viewer of %s has the known issues %q, expected one: %v", relay, names, isExpected)
 		}
 	}
 }
