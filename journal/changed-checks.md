@@ -12,6 +12,7 @@ changes, compared them with 0001eadc. It read them and ran no test, except where
 | `.ci/run` | New fuzz inputs | Deliberate. `make test` replays the corpora |
 | `test/faults/run.py` | Nothing, but two cases share their cores | Its markers read only a case's own script, and missed four cases that start a browser through `player_harness.py` |
 | `TestUpgrade` | A roll from 5e76e0c or 547cd82 under load | Those rolls are no longer promised. The roll from 0001eadc has every check, and fault cases still start both older releases |
+| `TestCDNRefusesWhatWouldBypassItsCache` | A query in a CDN's pull | Deliberate: a relay now ignores it, and the CDN must leave it out of its cache key |
 | The judge on several hosts | Misses and drops during a stall of the client's own worker | Counted, and bounded by `excused_share`. On one host a stall still voids the run |
 | `reserve_is_refilled_first` | Its threshold rises by what displaced viewers lack | It applies in more states, and is the same without displaced viewers |
 | `failover_raises_no_cost` | A resume at the rendition of a segment that the viewer holds in part | The protocol requires that |
