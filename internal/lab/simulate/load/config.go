@@ -25,6 +25,8 @@ const (
 	tlsViewersPerWorker = 1250
 	// maxWorkerBitrate is the payload, in bit/s, that one worker reads and checks with well under half of a core.
 	maxWorkerBitrate = 1e9
+	// pathCostFactor applies to that payload behind a delay line, where it arrives in many small reads.
+	pathCostFactor = 2
 	// viewersPerBurst is a worker's share while a host has at most maxBurstWorkers. A fault may make all of
 	// them resume at one instant.
 	viewersPerBurst = 1500
@@ -141,6 +143,9 @@ func (c Config) countHostWorkers(host int) int {
 	}
 	burstWorkers := min(maxBurstWorkers, max(burst/joinsPerBurst, peak/viewersPerBurst))
 	bitrate := s.FindPeakViewers() * viewerShare * s.GetMeanKbps() * 1000 / s.ByteDivisor
+	if s.Paths != nil {
+		bitrate *= pathCostFactor
+	}
 	return int(math.Ceil(max(1, peak/capacity, burstWorkers, bitrate/maxWorkerBitrate)))
 }
 
