@@ -65,6 +65,41 @@ handshakes and request rates equal to Chromium's.
 On virtual machines the tunnel between hosts costs more than the generator: `browser-crowd.yaml` on nine 8-core hosts was void once cloud relays
 joined the edges' hosts.
 
+## The cost of a browser
+
+The aim was to halve it, because a simulated browser cost more than its relay. It fell by 7.5%.
+
+`scenarios/browsers-steady.yaml` has 2,400 browsers at a tenth of the bytes. Its profile was flat, with no function above 5%:
+
+| Share | What |
+| --- | --- |
+| 40% | System calls: 20% sending requests, 12% reading, 4% polling. A send also runs the relay's side of TCP |
+| 10% | Other processes' packets, handled in this one's timer interrupts |
+| 13% | TLS records, of which AES is about a third |
+| 7% | Encoding request headers |
+| 5% | Resolving and formatting URLs |
+| 25% | HTTP/2 frames, playlists, the players, the judge and the runtime |
+
+Half of the time is the kernel's, for packets that a real browser also sends. Halving the total would thus take all of the user time, or fewer packets.
+
+| Version | Workers' CPU seconds in four rounds | µs for each segment received | The edges' CPU seconds |
+| --- | --- | --- | --- |
+| Before | 16.34, 14.29, 14.28, 15.04 | 235 | 14.4 |
+| Encoded headers are copied | 15.09, 13.26, 13.44, 14.83 | 222 (−5.6%) | 14.5 |
+| And URLs in the playlist's directory are not parsed | 14.87, 13.25, 13.40, 13.96 | 218 (−2.0%) | 14.3 |
+
+The three ran side by side on 8 cores each of an EPYC machine, and changed cores each round. Fuzz targets check that the requests' bytes are the same.
+
+These were tried once each on a shared machine, where runs vary by 10%. None showed a gain over the 11.98 s without them:
+
+| Attempt | CPU seconds |
+| --- | --- |
+| Huge pages for the heap | 12.28 |
+| One write for all requests of a poll. It would also spare the relay packets that a browser sends | 12.31 |
+| Edge-triggered polling | 13.83 |
+
+Not built: a TLS record layer that decrypts in place. The profile bounds its gain at about 8%, and it would duplicate `crypto/tls`.
+
 ## `browser-crowd.yaml`
 
 On an idle machine with 32 EPYC cores, the two commits in turn. The longest stall was 0.09 s. On 20 cores of a busy machine, three runs were void.
