@@ -26,7 +26,7 @@ Inference has four ways to be wrong, and a rule against each:
   only beyond what one relay can cause, and lower a player only within 2 s of the evidence for that relay's failure. That allowance at first applied without cloud relays too.
   A fleet of 16 edges with only HLS players then saw a lost region 3 s late, missed 310 to 359 segments and dropped about 43 sessions; now 0 or 1, and none (three seeds).
 
-An outage of one region's viewers that closes none of their connections still looks like the loss of that region. Those viewers are restored 3 s later.
+An outage of one region's viewers that closes none of their connections still looks like the loss of that region. It is a known issue: 7 to 13 of 1,100 viewers resume lower, and are restored within about 12 s.
 
 ## Result
 

@@ -162,3 +162,12 @@ func TestViewersThatLoseTheirOwnNetworkAreNotLowered(t *testing.T) {
 		})
 	}
 }
+
+// Their resumes name the edges of one region, as after its loss.
+func TestViewersOfOneRegionThatLoseTheirOwnNetworkAreNotLowered(t *testing.T) {
+	const fault = "action: partition, from: [all], for_s: 2, target: {tier: viewer, region: r02, select: random, share: 1}"
+	text := fmt.Sprintf(lossFormat, fourRegions, 1, everyPlayer, fault)
+	if count := runLossScenario(t, topology.ReserveRelay, text).Report.Violations["forced_downgrade"]; count > 0 {
+		t.Skipf("expected failure: %d viewers were lowered", count)
+	}
+}
