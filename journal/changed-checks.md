@@ -8,9 +8,9 @@ changes, compared them with 0001eadc. It read them and ran no test, except where
 | Check | What it no longer catches | Verdict |
 | --- | --- | --- |
 | `TestTracksAreInSyncAfterAnyFaultOfAClock` | A pause of only the video clock, under 2.2 s | The product has [lost that behaviour](skew-evidence.md). It is a known issue with an expected failure, which covers 0.7 s. Nothing tests 2.0 to 2.2 s |
-| The seeds' [expected failures](gate.md#seeds) | Up to 20 misses in each of 4 seeds of 200 | Wider than the known issues as first written. Only a viewer's first miss was dated, so its later ones passed whatever their cause. No signature compared the viewer's relay or player with the fault, so misses at the edge that takes the shed viewers passed too |
+| The seeds' [expected failures](gate.md#seeds) | Up to 20 misses in each of 4 seeds of 200 | At first only a viewer's first miss was dated, and its relay was ignored, so misses of other causes passed. 21241c80 checks both. A viewer that was shed from the slow relay and misses at its next one still passes, as does a native one under the signature for HLS |
 | `.ci/run` | New fuzz inputs | Deliberate. `make test` replays the corpora |
-| `test/faults/run.py` | Nothing, but two cases share their cores | Its markers read only a case's own script, and missed four cases that start a browser through `player_harness.py` |
+| `test/faults/run.py` | Nothing, but two cases share their cores | Its markers read only a case's own script, and missed four cases that start a browser through `player_harness.py`. Fixed in 21241c80 |
 | `TestUpgrade` | A roll from 5e76e0c or 547cd82 under load | Those rolls are no longer promised. The roll from 0001eadc has every check, and fault cases still start both older releases |
 | `TestCDNRefusesWhatWouldBypassItsCache` | A query in a CDN's pull | Deliberate: a relay now ignores it, and the CDN must leave it out of its cache key |
 | The judge on several hosts | Misses and drops during a stall of the client's own worker | Counted, and bounded by `excused_share`. On one host a stall still voids the run |
