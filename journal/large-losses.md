@@ -26,7 +26,7 @@ Inference has four ways to be wrong, and a rule against each:
   only beyond what one relay can cause, and lower a player only within 2 s of the evidence for that relay's failure. That allowance at first applied without cloud relays too.
   A fleet of 16 edges with only HLS players then saw a lost region 3 s late, missed 310 to 359 segments and dropped about 43 sessions; now 0 or 1, and none (three seeds).
 
-An outage of one region's viewers that closes none of their connections still looks like the loss of that region. It is a known issue: 7 to 13 of 1,100 viewers resume lower, and are restored within about 12 s.
+An outage of one region's viewers that closes none of their connections still looks like the loss of that region. It is a known issue: 7 to 14 of 1,100 viewers resume lower, and are restored within about 12 s.
 
 ## Result
 
@@ -34,7 +34,7 @@ An outage of one region's viewers that closes none of their connections still lo
 Five runs of earlier builds on an overloaded machine failed: one was void, and the others missed 501 to 1,898 segments and dropped 13 to 41 sessions.
 In the deterministic simulator seed 502 passes, and seeds 1 and 2 each miss 4 segments beyond the allowance.
 
-`cloud-reclaim` missed nothing in its one run with real processes, but failed: 7 viewers were lowered 7 s after the kill. The 2 s bound above followed from that.
+`cloud-reclaim` missed nothing in its one run with real processes, but failed: 7 viewers were lowered 7 s after the kill. The 2 s bound above removes the likely cause, and has not been run with real processes.
 
 ## Each step's gain
 
