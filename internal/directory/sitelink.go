@@ -43,7 +43,9 @@ func describeSiteLink(reports []*topology.Report, tiers map[string]admin.Tier) *
 	slices.SortFunc(budgets, func(a, b *topology.SiteLinkReport) int { return cmp.Compare(a.Estimate, b.Estimate) })
 	median := budgets[(len(budgets)-1)/2]
 	link.Estimate, link.IsLowerBound = float64(median.Estimate), !median.IsKnown
-	switch minFree := minFreeShare * link.Estimate; {
+	// Each relay's share must hold a whole viewer.
+	viewerRate := link.Viewers / float64(max(tiers[string(topology.TierCentral)].ViewerCount, 1))
+	switch minFree := max(minFreeShare*link.Estimate, viewerRate*float64(len(budgets))); {
 	case link.ResumeFree < minFree:
 		link.Blocked = admin.BlockedDisplaced
 	case link.NewcomerFree < minFree:
