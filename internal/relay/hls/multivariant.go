@@ -5,10 +5,13 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -107,6 +110,8 @@ func (s *Server) answerMultivariant(e *exchange, now instant) *response {
 		return nil
 	case len(version.ladder) == 0:
 		return newUnavailableResponse("this relay does not have the stream's status")
+	case s.mayWaitForRaise(e, now):
+		return nil
 	}
 	name := sessionName{ticket: e.ticket}
 	if raised := s.tryRaise(e, now); raised != nil {
@@ -127,16 +132,41 @@ func (s *Server) answerMultivariant(e *exchange, now instant) *response {
 	return m.buildResponse()
 }
 
+// findRaisedRendition returns the rendition that e names, and whether that is above its session's highest.
+func (e *exchange) findRaisedRendition() (rendition int, isRaise bool) {
+	c, ladder := e.session.claim, e.waitsFor.ladder
+	rendition = e.waitsFor.status.Broadcast.FindRendition(e.highestRendition)
+	if e.highestRendition == "" {
+		rendition = len(ladder) - 1
+	}
+	mayRaise := e.hasRendition && !e.isHead && !c.isOverflow
+	return rendition, mayRaise && rendition > c.getAnchor().FindRendition(ladder, c.requested)
+}
+
+// reservationPollInterval is how often a request for a higher rendition looks for the parent's answer.
+const reservationPollInterval = 20 * time.Millisecond
+
+// mayWaitForRaise reports whether e must wait for the parent to grant or refuse a higher rendition. A player asks only once.
+func (s *Server) mayWaitForRaise(e *exchange, now instant) bool {
+	rendition, isRaise := e.findRaisedRendition()
+	if !isRaise {
+		return false
+	}
+	isGranted, isRefused := s.Upstream.Reserve(e.stream, live.Reservation{Renditions: 1 << rendition})
+	if isGranted || isRefused || !e.mayWait(now, timing.StatusTimeout) {
+		return false
+	}
+	e.deadline = min(e.deadline, now+reservationPollInterval)
+	return true
+}
+
 // tryRaise returns a session for the rendition that e names, if that is above its own session's highest and a newcomer
 // would be admitted for it. Otherwise it returns nil. The ticket keeps the ID and the time of e's, so one play token yields
 // at most one for each rendition of an epoch.
 func (s *Server) tryRaise(e *exchange, now instant) *session {
 	c, ladder, broadcast := e.session.claim, e.waitsFor.ladder, &e.waitsFor.status.Broadcast
-	rendition := broadcast.FindRendition(e.highestRendition)
-	if e.highestRendition == "" {
-		rendition = len(ladder) - 1
-	}
-	if !e.hasRendition || e.isHead || c.isOverflow || rendition <= c.getAnchor().FindRendition(ladder, c.requested) {
+	rendition, isRaise := e.findRaisedRendition()
+	if !isRaise {
 		return nil
 	}
 	c.granted, c.requested, c.requestedHash, c.epoch = rendition, rendition, ladder[rendition], uint16(broadcast.Epoch)
