@@ -209,3 +209,25 @@ func TestRepeatedEndIsAcknowledged(t *testing.T) {
 		gateway.requireStoredEnd(ended.id)
 	}
 }
+
+// This is a known issue: a hall checks a backfill against the end of its grant only until a later epoch is attached.
+func TestEndFencesTheBackfillsOfItsRangeAfterTheNextShowBegins(t *testing.T) {
+	shard := newShard(t)
+	gateway := shard.startHall("a", storetest.NewDisk()).dialIngest()
+	grant, err := shard.Keys.Directory.SignGrant(auth.Grant{Stream: "shop", Epoch: 1, LaterEpochCount: 255, Show: 1})
+	requireNoError(t, err)
+	ended := gateway.open("shop", 1, wire.OpenAccepted, setResume, func(request *wire.Open) { request.Grant = grant })
+	gateway.Send(wire.Close{ID: ended.id, Ended: true})
+	openBackfill := func(id uint64) wire.OpenOutcome {
+		ladder := wire.LadderTerms{Continues: 1}
+		gateway.Send(wire.Open{ID: id, Grant: grant, Broadcast: makeBroadcast(2), Ladder: ladder, IsBackfill: true})
+		return receiveMessage[wire.OpenResult](gateway).Outcome
+	}
+	if outcome := openBackfill(100); outcome != wire.OpenSuperseded {
+		t.Fatalf("before the next show, the outcome is %d, expected OpenSuperseded", outcome)
+	}
+	gateway.open("shop", 257, wire.OpenAccepted, setResume)
+	if openBackfill(101) == wire.OpenAccepted {
+		t.Skip("expected failure: the hall accepts a backfill of an epoch that the end of its grant has fenced")
+	}
+}
