@@ -47,3 +47,68 @@ When the sellers' host starved, up to 4,700 sellers moved to edges, which could 
 
 The three milestones are at 1.3, 1.5 and 3 times their limits. The run's failure matters more than those, so slow machines come first.
 These tables were made by scripts. `vokalo simulate` and `vokalo verify` now print the same for every run.
+
+## `slow-machines`, from the run's own tables
+
+Seed 504, on 8 cores of a shared AMD EPYC machine, on a build that was being fitted with health scores. It passed.
+There is no cloud, so a queue stays. The hosts are two thirds idle. Most of the lost share is above the admission limit, which penalised edges lower.
+
+The surge from 5 s, in seconds:
+
+| Until | Measured | Limit | How the limit is counted |
+| --- | --- | --- | --- |
+| 98% are admitted | never | 0 | Every link is full, all who accept it start low, and the whole quota is ordered after 2 s or when announced |
+| 98% have their rendition | never | never | The same, at the requested renditions |
+
+Phases, in seconds:
+
+| Phase | Machines | Half | 90% | Last | The last one |
+| --- | --- | --- | --- | --- | --- |
+| An edge is 90% reserved, after the opening | 50 | 21.0 | 21.0 | 23.0 | edge-2-10; its host was 74.9% idle and 0.2% stolen |
+
+Single requests, in seconds:
+
+| Request | Median | p99 | Worst |
+| --- | --- | --- | --- |
+| A join is answered | 0.02 | 0.27 | 1.30 |
+| The first segment arrives, the queue included | 0.04 | 40.50 | 52.65 |
+| A segment arrives, after the end of its capture | 0.57 | 1.19 | 3.22 |
+
+The hosts' time from 5 to 100 s:
+
+| Hosts with | Count | Computing | Kernel | Waiting for disk | Stolen | Idle | Disk busy | A quarter stolen for 10 s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| central, directory, edge, origin | 1 | 15.8% | 17.0% | 0.0% | 1.2% | 66.0% | 1.5% | 0 |
+
+The processes' time then, in cores:
+
+| Processes | Running | Waiting for a core |
+| --- | --- | --- |
+| central | 0.28 | 0.19 |
+| clients | 0.46 | 0.11 |
+| directory | 0.17 | 0.11 |
+| edge | 1.23 | 1.74 |
+| launcher | 0.03 | 0.01 |
+| origin | 0.10 | 0.06 |
+
+The demand that the live edges and cloud relays hold, from 5 to 100 s:
+
+| Share | Of it |
+| --- | --- |
+| Delivered on time | 78.2% |
+| Reserved, but not delivered on time | 0.3% |
+| Free while viewers queue | 0.1% |
+| Free while viewers join or wait for an upgrade | 5.3% |
+| Above the admission limit: the failover reserve and the margin | 16.2% |
+
+Segments that were not on time, allowed ones included: the most by 5 s:
+
+| By 5 s | Segments | Due, s | Most in one second | That host: stolen | Idle |
+| --- | --- | --- | --- | --- | --- |
+| 45 | 43 | 45 to 46 | 22 at edge-1-14, 46 s | 0.4% | 67.4% |
+
+Segments that were not on time, allowed ones included: the most by relay:
+
+| By relay | Segments | Due, s | Most in one second | That host: stolen | Idle |
+| --- | --- | --- | --- | --- | --- |
+| edge-1-14 | 43 | 45 to 46 | 22 at edge-1-14, 46 s | 0.4% | 67.4% |

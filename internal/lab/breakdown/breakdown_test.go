@@ -120,6 +120,13 @@ func TestTablesOfASale(t *testing.T) {
 	}
 }
 
+func TestSlowRiseBeforeTheSurgeIsNotItsOpening(t *testing.T) {
+	demand := []float64{10, 20, 30, 500, 1000, 995, 990, 500, 100}
+	if actual, expected := findSale(demand), (sale{openingS: 3, fallS: 7}); actual != expected {
+		t.Errorf("the sale is %+v, expected %+v", actual, expected)
+	}
+}
+
 func TestRunWithoutCloudOrSamplesHasOnlyMilestones(t *testing.T) {
 	verdict := newSaleRun(t).Report
 	verdict.Context.Scenario.Topology.Cloud, verdict.Context.Hosts, verdict.Interruptions = nil, nil, nil

@@ -11,7 +11,7 @@ import (
 
 const (
 	// The audience surges or falls while it changes by surgeStepShare of its peak in a second.
-	surgeStepShare = 0.005
+	surgeStepShare = 0.015
 	// A queue or a lowered audience below negligibleShare of the demand counts as none: joins are always in flight.
 	negligibleShare = 0.02
 	// An ideal autoscaler orders idealOrderDelayS after the opening, and drains a relay in idealDrainS.
