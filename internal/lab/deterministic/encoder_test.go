@@ -2,6 +2,7 @@ package deterministic
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/vokalo-live/vokalo/internal/lab/scenario"
@@ -42,6 +43,26 @@ func TestResolutionChangesNeedNoDirectory(t *testing.T) {
 		}
 		if count := result.Statistics.ResolutionChangeCount; count < 6*13 {
 			t.Errorf("seed %d: %d changes of resolution, expected one in 4 s from each of 6 encoders", seed, count)
+		}
+	}
+}
+
+func TestResolutionChangeAtACutOffRelayIsNotQueued(t *testing.T) {
+	const fault = "faults: [{at_s: 23, action: partition, target: {tier: relay, select: most_broadcasters}, " +
+		"from: [all], for_s: %v}]"
+	format, _, _ := strings.Cut(encoderScenarioFormat, "faults:")
+	for _, seconds := range []float64{4.2, 8} {
+		s, err := scenario.Parse("encoders.yaml", fmt.Appendf(nil, format+fault, 1, seconds))
+		if err != nil {
+			t.Fatal(err)
+		}
+		conditions := Conditions{StockEncoderShare: 1, ResolutionSegmentCount: 4}
+		result, err := Run(t.Context(), s, Options{Conditions: conditions})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if !result.Report.Passed || len(result.BrokenInvariants) > 0 {
+			t.Errorf("cut of %v s: got %+v and %q", seconds, result.Report.Violations, result.BrokenInvariants)
 		}
 	}
 }

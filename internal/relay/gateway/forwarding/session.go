@@ -21,6 +21,9 @@ const (
 	// unreachableAcceptDelay is how long a gateway that reaches no hall delays the acceptance of a resume,
 	// so that any gateway that does reach one answers first.
 	unreachableAcceptDelay = 700 * time.Millisecond
+	// continuationTimeout is how long the next epoch of a running show waits for a hall. Its broadcaster tries other
+	// gateways meanwhile, and a refusal would keep it off the air for a newcomer's hint after the halls return.
+	continuationTimeout = 10 * time.Second
 
 	// sessionRefreshInterval is the period at which a broadcaster's ticket and fallbacks are renewed.
 	sessionRefreshInterval = 15 * time.Second
@@ -250,6 +253,8 @@ func (s *Session) decideAdmission(now time.Time, elapsed time.Duration) admissio
 			err: &admissionError{"origin_" + refusal.Limit.String(), refusal.Message}, retryAfter: min(max(refusal.RetryAfter, minOriginHint), maxOriginHint),
 		}
 	case isAwaited && elapsed < openTimeout && !(isAccepted && s.isAdmitted && elapsed >= resumeOpenTimeout):
+		return admissionVerdict{}
+	case !isAccepted && !s.isAdmitted && !s.isBackfill && s.ladder.Continues != 0 && elapsed < continuationTimeout:
 		return admissionVerdict{}
 	case !isAccepted && !s.hasNoAlternative:
 		return admissionVerdict{err: errNoHall}
