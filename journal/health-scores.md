@@ -49,9 +49,27 @@ What was left after that:
 - **The first relay with withheld capacity got a whole edge's viewers in one second,** and had not caught up at its next pause. Filling it only to half took the misses from 56 to 0 with a fifth of the edges pausing, and from 77 to 2 with 30% (deterministic).
 - **A host that starved all of its relays** (a void run of `hall-loss`, with 13 to 32% of its CPU stolen) hit the central relays seconds apart, so the fault was not seen as shared, and up to 520 slots moved in 10 s. Relays that still have a penalty now count towards a shared fault.
 
+- **A declined handoff was repeated only after 3 s,** so the viewers of an edge that had lost its CPU missed three segments where two are allowed. Repeating it every second took seed 2 from 496 segments that were not on time to 56, and from 37 violations to 2 (one run each).
+- **One edge's pause and a later kill of another lowered viewers,** although that is one failure at a time. Penalties now make a large loss only from two demoted relays.
+
+## Where it stands
+
+`slow-machines` does not pass reliably. These are all full-length runs on real processes since the last row of the table, on 8 cores each. Reach was 0.90 to 0.95 in all, against a limit of 0.88, and none lowered or dropped a session wrongly.
+
+| Build | Machine | Seed 504 | 1 | 2 | 3 |
+| --- | --- | --- | --- | --- | --- |
+| Release 0001eadc | Shared | 1,480 misses | | | |
+| b955d61c | Shared, busy | Passed | Passed | 16 | |
+| 96ce9fe3 | Shared, busy | Passed | Passed | 37 | |
+| 7c3012d9 | Shared | Passed | | | |
+| 200e4d4c | Idle | Passed | 32 | 111 | 57 |
+
+The misses of the last row were not traced. Two fixes since 96ce9fe3 make the relays react later, and may be the cause: only a parent's own score lets a route leave it without a budget, and lowering needs two demoted relays.
+The machine differs too, and a faster one changes how much the scenario's CPU limit takes away. The traced misses of earlier runs all fell between 44 and 52 s, when the first faults of up to 13 nodes overlap and few have a penalty yet.
+
 ## Against the share of slow machines
 
-The cluster and the audience of `slow-machines`, for 80 s. From 35 s on, a share of the 50 edges pauses for 1.6 s, six times and 6 s apart. One deterministic run each, of seed 1.
+The cluster and the audience of `slow-machines`, for 80 s. From 35 s on, a share of the 50 edges pauses for 1.6 s, six times and 6 s apart. One deterministic run each, of seed 1, at about 96ce9fe3.
 "Before" is the commit before the failure domains and the scores. Goodput is against the demand at the requested renditions, from 35 to 75 s, of which the full links carry about 0.80.
 An ideal system misses nothing, and keeps at least the goodput of the healthy edges.
 
