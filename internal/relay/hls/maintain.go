@@ -86,7 +86,7 @@ func (s *Server) sweepSessions(now instant) {
 	s.expireSealHolds(now)
 	unmovableCount := 0
 	for _, current := range s.listSessions() {
-		if current.isListing(now) && (!current.claim.canFailOver || current.isStaying) {
+		if current.isListing(now) && (!current.claim.canFailOver || current.ignoredAt != 0) {
 			unmovableCount++
 		}
 		if current.cdn != nil {
@@ -130,8 +130,18 @@ func (s *session) mayBeOffline(now instant) bool {
 	return isSilent && s.fetchedAt.Load() != 0 && !s.feed.current.Load().isEnded
 }
 
+// expireIgnoredHandoff lets a player be sent away again once the cause of the handoff that it ignored has ended, or a
+// drain has begun. It may have stayed only because its other variants were failing too.
+func (s *Server) expireIgnoredHandoff(current *session) {
+	hasCauseEnded := s.drainingSince == 0 && !current.feed.isLost
+	if hasCauseEnded || current.ignoredAt < s.drainingSince {
+		current.ignoredAt = 0
+	}
+}
+
 func (s *Server) maintainSession(current *session, now instant) {
 	s.releaseIfLeft(current, now)
+	s.expireIgnoredHandoff(current)
 	listedAt, goneAt, idle := instant(current.listedAt.Load()), instant(current.goneAt.Load()), now-instant(current.activeAt.Load())
 	// No listed URI depends on a session that was never used, or on one whose player has left for another variant.
 	isUnused := listedAt == 0 && current.fetchedAt.Load() == 0 && current.placement.Load().node == nil && s.drainingSince == 0
@@ -150,7 +160,7 @@ func (s *Server) maintainSession(current *session, now instant) {
 		s.endVariants(current, goneAt)
 		if now-idle-goneAt > goneTimeout {
 			current.goneAt.Store(0)
-			current.isStaying = true
+			current.ignoredAt = goneAt
 		}
 		return
 	}
@@ -311,7 +321,7 @@ func (s *Server) trySendAway(current *session, now instant) bool {
 	holders := current.holders
 	current.mutex.Unlock()
 	hasOtherHolder := len(s.getRelayIndex().findUsable(holders, &s.Self)) > 0
-	if !current.claim.canFailOver || current.isStaying || !hasOtherHolder && !current.claim.isOverflow {
+	if !current.claim.canFailOver || current.ignoredAt != 0 || !hasOtherHolder && !current.claim.isOverflow {
 		return false
 	}
 	reason := wire.HandoffDrain

@@ -83,7 +83,8 @@ type session struct {
 	revokedCount  int  // of the revocations that shareVouchers has applied to it
 	isDisplaced   bool // a new broadcast's bitrate did not fit here
 	isLowered     bool // by a large loss; it has no effect once the session has its requested variant
-	isStaying     bool // its player ignored goneResponse
+	// ignoredAt is the goneAt of a handoff that its player has not followed, or 0.
+	ignoredAt instant
 }
 
 // wasRedirected reports whether a request for name repeats the latest one that was redirected. After an error, a player
