@@ -172,6 +172,7 @@ func (c *Controller) Tick(now time.Time, evidence *ledger.Evidence) ledger.Estim
 	c.refreshStaleLoads(now)
 	c.refill.advance()
 	c.loss.advance(now, elapsed)
+	c.observeHintAge(now)
 	c.starts.advance(now, c.getSpareRate())
 	c.tickets.advance(now)
 	c.advanceForecast(elapsed)

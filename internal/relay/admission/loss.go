@@ -38,6 +38,7 @@ type failedRelay struct {
 	since time.Time // of the latest evidence
 	// failoverCount viewers have left it within failoverWindow before that. It is set only for a suspect.
 	failoverCount int
+	wasSuspect    bool // of a lost relay: failovers had named it before the view showed its failure
 }
 
 type failedRelays map[Tag]failedRelay
@@ -59,6 +60,7 @@ type lossDetector struct {
 	capacityAt time.Time
 
 	largeLossEndsAt time.Time
+	siteCutAt       time.Time // of the latest evidence for a cut of the site's link
 }
 
 func (d *lossDetector) isLargeLoss(now time.Time) bool { return now.Before(d.largeLossEndsAt) }
@@ -83,10 +85,11 @@ func (c *Controller) observeView(view *topology.View) {
 	for _, p := range c.cluster.peers {
 		c.loss.hasOutsideRelay = c.loss.hasOutsideRelay || p.Tier != topology.TierCentral
 		if !isAlive(p) {
-			c.loss.lostRelays[computeTag(p.hash)] = failedRelay{peer: p, since: c.tickedAt}
+			c.loss.lostRelays[computeTag(p.hash)] = failedRelay{peer: p, since: c.tickedAt, wasSuspect: c.loss.isSuspect(p)}
 			delete(c.loss.suspects, computeTag(p.hash))
 		}
 	}
+	c.discardLossesOfSiteCut()
 }
 
 // observeCapacity notes the rate of the resumes that would fit in the whole cluster according to loads.
