@@ -43,3 +43,5 @@ changes, compared them with 0001eadc. It read them and ran no test, except where
 
 The `inventory` mutation's source string occurred twice, at 0001eadc too, so that subtest could not build its mutant. It is repaired. Each of the 22 edits now matches
 once and compiles. Whether the seeds still detect them was not run.
+
+A second model also read the later change to `backfill-under-faults.py`. It only requires a larger backlog before the restore, and allows six cuts to get one; no check changed.

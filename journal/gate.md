@@ -29,3 +29,15 @@ That run was at the lowest priority on a machine with a load average of 90, and 
 
 `SCHED_IDLE` looked like a way to run the linters and seeds for free beside the fault cases. The kernel treats a core that runs only such tasks as idle when it places
 others, so they piled up: a load average of 91 with 47% of the cores idle, and a seed took 60 s in place of 10.
+
+## Results
+
+| Commit | Machine | Time | Failed |
+| --- | --- | --- | --- |
+| 4a7cf590 | 32 idle cores, with the installation | 1,513 s | Two tests that expected three holders in one region |
+| 5de84559 | 32 cores beside other work | About 1,410 s | Seed 192; a regression in raising an HLS rendition; a backfill case's setup; a setting that old releases refuse |
+
+The fault cases took 506 and 514 s. The video tests were then the longest step, at 531 s, so the dashboard's and the CDN's moved beside the audit.
+
+The signatures matched no seed in these runs. Seeds 59, 148 and 192 failed with other violations, and each was a real bug, now fixed. Seeds 70, 116, 175 and 196 each failed on one commit
+and pass since, without a trace to their cause. At about one failure in 100 seeds, more such bugs remain. A long series is the next check.
