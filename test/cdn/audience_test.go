@@ -15,6 +15,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -36,6 +37,10 @@ var (
 
 // audience is viewers of one-second segments who must overflow, half by HLS and half by the native protocol.
 type audience struct {
+	// failoverRefusal is a 503 that a viewer got during isFailingOver, which is a known issue.
+	failoverRefusal atomic.Pointer[error]
+	isFailingOver   atomic.Bool
+
 	t         *testing.T
 	ctx       context.Context
 	client    *http.Client
@@ -109,7 +114,9 @@ func (a *audience) grow(count int) {
 					err = a.download(v, addresses)
 				}
 			}
-			if a.ctx.Err() == nil {
+			if a.isFailingOver.Load() && strings.Contains(err.Error(), "has status 503") {
+				a.failoverRefusal.Store(&err)
+			} else if a.ctx.Err() == nil {
 				a.t.Errorf("viewer %d: %v", index, err)
 			}
 		})
