@@ -15,7 +15,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -37,10 +36,6 @@ var (
 
 // audience is viewers of one-second segments who must overflow, half by HLS and half by the native protocol.
 type audience struct {
-	// failoverRefusal is a 503 that a viewer got during isFailingOver, which is a known issue.
-	failoverRefusal atomic.Pointer[error]
-	isFailingOver   atomic.Bool
-
 	t         *testing.T
 	ctx       context.Context
 	client    *http.Client
@@ -89,10 +84,11 @@ func (a *audience) fetch(address string, expectedStatus int) ([]byte, error) {
 		return nil, err
 	}
 	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
 	if response.StatusCode != expectedStatus {
-		return nil, fmt.Errorf("%s has status %d, expected %d", request.URL.Path, response.StatusCode, expectedStatus)
+		return nil, fmt.Errorf("%s has status %d, expected %d: %s", request.URL.Path, response.StatusCode, expectedStatus, body)
 	}
-	return io.ReadAll(response.Body)
+	return body, err
 }
 
 // grow adds viewers up to count.
@@ -114,9 +110,7 @@ func (a *audience) grow(count int) {
 					err = a.download(v, addresses)
 				}
 			}
-			if a.isFailingOver.Load() && strings.Contains(err.Error(), "has status 503") {
-				a.failoverRefusal.Store(&err)
-			} else if a.ctx.Err() == nil {
+			if a.ctx.Err() == nil {
 				a.t.Errorf("viewer %d: %v", index, err)
 			}
 		})

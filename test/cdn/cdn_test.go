@@ -127,9 +127,6 @@ func (c *testCluster) watch(t *testing.T, count int) (advance float64) {
 	last := first
 	for index := range count {
 		testutil.WaitUntil(t, "every viewer has the next segment", func() bool {
-			if refusal := c.audience.failoverRefusal.Load(); refusal != nil {
-				t.Skipf("expected failure: the CDN's next source refused its first pulls: %v", *refusal)
-			}
 			_, last, _ = c.audience.measureProgress()
 			return last > first+uint64(index) || t.Failed()
 		})
@@ -198,10 +195,8 @@ func TestAudienceOutlastsTheRelayThatTheCDNPullsFrom(t *testing.T) {
 	pulled := nodes[slices.IndexFunc(nodes, func(node *cluster.Node) bool {
 		return strings.HasSuffix(cluster.GetPublicURL(node.Link.GetEndpoint()), pulls[len(pulls)-1].Address)
 	})]
-	c.audience.isFailingOver.Store(true)
 	resume := pulled.Pause()
 	c.watch(t, 14) // nginx tries it again after 10 s
-	c.audience.isFailingOver.Store(false)
 	resume()
 	c.watch(t, 14)
 	pulled.Kill()
