@@ -10,9 +10,9 @@ type CDNReport struct {
 	Rate             float64 `json:"rate,omitempty"`
 	// NeedsTickets asks for auth.CDNTickets.
 	NeedsTickets bool `json:"needs_tickets,omitempty"`
-	// HasSharedTimeline: the relay serves playlist.QuirkKeepsSharedTimeline, which release 547cd82 refuses.
+	// HasSharedTimeline is always set. Only a leader of release 0001eadc reads it.
 	HasSharedTimeline bool `json:"shared_timeline,omitempty"`
-	// Copies is nil for a cloud relay, and for a relay of release 547cd82.
+	// Copies is nil for a cloud relay.
 	Copies *CDNCopies `json:"copies,omitempty"`
 }
 
@@ -47,13 +47,8 @@ func (r *Report) GetCDN() CDNReport {
 type CDNHint struct {
 	// ReturnShare is the share of the CDN's viewers for which the relays have capacity.
 	ReturnShare float64 `json:"return_share,omitempty"`
-	// HasOutdatedRelay: an owned relay is of the previous release, and would refuse the CDN's pulls of playlists.
-	HasOutdatedRelay bool `json:"outdated_relay,omitempty"`
-	// HasSharedTimeline: every owned relay reports CDNReport.HasSharedTimeline.
+	// HasSharedTimeline is set while there is a relay. Only relays of release 0001eadc read it.
 	HasSharedTimeline bool `json:"shared_timeline,omitempty"`
-	// NominalFillerUntil, in Unix milliseconds, is shortly after the leader last heard an owned relay of release 547cd82, or 0.
-	// At a CDN, filler after a segment that was captured before then lasts 1 s, as at such a relay.
-	NominalFillerUntil int64 `json:"nominal_filler_until,omitempty"`
 	// Copies is nil unless every owned relay reports CDNReport.Copies.
 	Copies *CDNCopies `json:"copies,omitempty"`
 }

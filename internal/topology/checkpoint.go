@@ -263,10 +263,10 @@ type CheckpointReport struct {
 	IsMergeable  bool `json:"mergeable,omitempty"` // see Checkpoint
 	// LacksVersion3Fields is never set by an origin that cannot store them; see Checkpoint.
 	LacksVersion3Fields bool `json:"lacks_version3_fields,omitempty"`
-	// AcceptsDeletionPages: the origin asks for what a checkpoint omits, by MissingDeletions. Release 547cd82 does not.
+	// AcceptsDeletionPages is always set. Only a leader of release 0001eadc reads it.
 	AcceptsDeletionPages bool        `json:"accepts_deletion_pages,omitempty"`
 	MissingDeletions     VersionSpan `json:"missing_deletions,omitzero"` // see Checkpoint.GetMissingDeletions
-	// SavedVersion is the latest that is on the disk. An origin of release 547cd82 reports only ErasedVersion.
+	// SavedVersion is the latest that is on the disk.
 	SavedVersion uint64 `json:"saved_version,omitempty"`
 	// ErasedVersion is the latest that is on the disk, and whose deletions have left it. It starts at 0 in every process.
 	ErasedVersion uint64 `json:"erased_version,omitempty"`

@@ -50,7 +50,7 @@ type Report struct {
 	Health    *HealthReport `json:"health,omitempty"` // nil without a recent fault
 	Failovers []Failovers   `json:"failovers,omitempty"`
 
-	CDN *CDNReport `json:"cdn,omitempty"` // nil for an origin, and for a relay of the previous release
+	CDN *CDNReport `json:"cdn,omitempty"` // nil for an origin
 
 	SiteLink *SiteLinkReport `json:"site_link,omitempty"` // of a central relay
 

@@ -3,7 +3,6 @@ package leader
 import (
 	"math"
 	"slices"
-	"time"
 
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
@@ -13,16 +12,10 @@ import (
 func computeCDNHint(relays []*Session) (hint topology.CDNHint) {
 	var total topology.CDNReport
 	spareRate, queuedCount := 0.0, 0
-	hint.HasSharedTimeline = len(relays) > 0
 	for _, session := range relays {
 		total.ReturningViewers += session.Report.GetCDN().ReturningViewers
 		total.Rate += session.Report.GetCDN().Rate
 		queuedCount += session.Report.QueuedViewers
-		isOutdated := session.Report.CDN == nil && session.node.Tier != topology.TierCloud
-		hint.HasOutdatedRelay = hint.HasOutdatedRelay || isOutdated
-		if session.node.Tier != topology.TierCloud && !session.Report.GetCDN().HasSharedTimeline {
-			hint.HasSharedTimeline = false
-		}
 	}
 	for _, session := range relays {
 		if spare := session.Report.Spare; spare*total.ReturningViewers >= total.Rate {
@@ -33,6 +26,7 @@ func computeCDNHint(relays []*Session) (hint topology.CDNHint) {
 	if queuedCount == 0 && spareRate > 0 {
 		hint.ReturnShare = min(spareRate/total.Rate, 1) // also with no estimate, which misses viewers who stay long
 	}
+	hint.HasSharedTimeline = len(relays) > 0
 	hint.Copies = combineCDNCopies(relays)
 	return hint
 }
@@ -64,6 +58,3 @@ func combineCDNCopies(relays []*Session) *topology.CDNCopies {
 	combined.Streams = slices.Compact(combined.Streams)
 	return &combined
 }
-
-// nominalFillerMargin covers the age of a hint, and the error of a capture time.
-const nominalFillerMargin = time.Minute

@@ -18,12 +18,12 @@ func TestCDNHintCountsSpareCapacityInWholeViewers(t *testing.T) {
 		{[]topology.Report{{CDN: audience, Spare: 5000}}, topology.CDNHint{ReturnShare: 1}},
 		{[]topology.Report{{CDN: &topology.CDNReport{}, Spare: 1}}, topology.CDNHint{ReturnShare: 1}},
 		{[]topology.Report{{CDN: audience, Spare: 5000, QueuedViewers: 1}}, topology.CDNHint{}},
-		{[]topology.Report{{CDN: audience}, {}}, topology.CDNHint{HasOutdatedRelay: true}},
 	} {
 		var relays []*Session
 		for _, report := range test.reports {
 			relays = append(relays, &Session{Report: report})
 		}
+		test.expected.HasSharedTimeline = true
 		if actual := computeCDNHint(relays); actual != test.expected {
 			t.Errorf("%+v: got %+v, expected %+v", test.reports, actual, test.expected)
 		}

@@ -34,9 +34,8 @@ type checkpointCache struct {
 
 // checkpointVariant is what the content of a checkpoint depends on, of an origin's report.
 type checkpointVariant struct {
-	base                 uint64
-	missingDeletions     topology.VersionSpan
-	acceptsDeletionPages bool
+	base             uint64
+	missingDeletions topology.VersionSpan
 }
 
 // PrepareCheckpoint returns the encoder of what an origin's checkpoint lacks, or nil if it is current. It follows an
@@ -47,7 +46,7 @@ func (t *Tracker) PrepareCheckpoint(replicated *state.State, stored *topology.Ch
 		return nil
 	}
 	lacksFields := replicated.IsUpgraded() && !stored.IsMergeable && stored.SavedVersion != 0 // upgraded from release 5e76e0c
-	variant := checkpointVariant{replicated.FindCheckpointBase(*stored), replicated.FindMissingDeletions(*stored), stored.AcceptsDeletionPages}
+	variant := checkpointVariant{replicated.FindCheckpointBase(*stored), replicated.FindMissingDeletions(*stored)}
 	if stored.CheckpointID == current && !lacksFields && !replicated.NeedsVersion3Fields(*stored) && variant.missingDeletions.IsEmpty() {
 		return nil
 	}
@@ -186,19 +185,11 @@ func (t *Tracker) CountCheckpointCopies(replicated *state.State, version uint64,
 			continue
 		}
 		copies.OriginCount++
-		if hasReported && getSavedVersion(session.Report.Checkpoint) >= version {
+		if hasReported && session.Report.Checkpoint.SavedVersion >= version {
 			copies.SavedCount++
 		} else if session.IsLive(now) || node.Alive && !hasReported {
 			copies.AwaitedCount++
 		}
 	}
 	return copies
-}
-
-// getSavedVersion takes the version in force of an origin that reports no SavedVersion, since a long erasure delays its ErasedVersion.
-func getSavedVersion(stored *topology.CheckpointReport) uint64 {
-	if stored.SavedVersion == 0 && stored.ErasedVersion != 0 {
-		return max(stored.Version, stored.ErasedVersion)
-	}
-	return stored.SavedVersion
 }

@@ -39,7 +39,6 @@ type loadIndex struct {
 func (t *Tracker) indexLoads(nodes []*state.Node, now time.Duration) {
 	index, deficit := loadIndex{regions: map[string][]*Session{}, upgradedBefore: t.loads.upgradedBefore}, 0.0
 	var upgradeSteps []int64
-	hasPreviousRelease := false                // among the CDN's possible sources, which include draining relays
 	clockOffsets := map[bool][]time.Duration{} // by Report.IsClockSynchronized
 	for _, node := range nodes {
 		session := t.sessions[node.ID]
@@ -50,7 +49,6 @@ func (t *Tracker) indexLoads(nodes []*state.Node, now time.Duration) {
 			offset := time.Duration(report.ClusterTime)*time.Millisecond - session.HeardAt
 			clockOffsets[report.IsClockSynchronized] = append(clockOffsets[report.IsClockSynchronized], offset)
 		}
-		hasPreviousRelease = hasPreviousRelease || node.Tier != topology.TierCloud && session.Report.CDN != nil && !session.Report.CDN.HasSharedTimeline
 		index.queuedRate += session.Report.QueuedRate
 		index.upgradedBefore = max(index.upgradedBefore, session.Report.UpgradedBefore)
 		deficit += session.Report.Deficit
@@ -83,11 +81,7 @@ func (t *Tracker) indexLoads(nodes []*state.Node, now time.Duration) {
 	}
 	index.siteLink = t.sumSiteLink(nodes, now)
 	index.cdn = computeCDNHint(index.all)
-	index.cdn.NominalFillerUntil = t.loads.cdn.NominalFillerUntil
 	t.loads = index
-	if hasPreviousRelease {
-		t.loads.cdn.NominalFillerUntil = t.GetClusterTime(now) + nominalFillerMargin.Milliseconds()
-	}
 	latest, committed := t.GetClusterTime(now)-minUpgradeAge.Milliseconds(), index.queuedRate+index.reserveUsed
 	switch {
 	case deficit == 0:

@@ -211,6 +211,13 @@ func TestOriginMergesChangesIntoTheWholeCheckpoint(t *testing.T) {
 		}
 	}
 	expected := makeCheckpoint(t, unpruned, nil)
+	page, err := unpruned.MakeCheckpoint(scan.NoLock{}, topology.CheckpointReport{
+		CheckpointID: expected.GetID(), IsMergeable: true, MissingDeletions: expected.GetMissingDeletions(),
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	expected = expected.ApplyDeletionPage(page)
 	for name, epoch := range expected.Terminations {
 		if stored.Terminations[name] != epoch {
 			t.Fatalf("%q is ended up to epoch %d, expected %d", name, stored.Terminations[name], epoch)

@@ -100,11 +100,8 @@ func (s *State) FindMissingDeletions(stored topology.CheckpointReport) topology.
 func (s *State) listSentDeletions(checkpoint *topology.Checkpoint, stored topology.CheckpointReport, base uint64) (sent []orderedDeletion) {
 	sent, checkpoint.DeletionPage = s.copyDeletionPage(s.FindMissingDeletions(stored))
 	checkpoint.OmittedDeletions.Until = max(base, s.PrunedVersion)
-	switch {
-	case base != 0:
+	if base != 0 {
 		return sent
-	case !stored.AcceptsDeletionPages:
-		return slices.Clone(s.deletionOrder)
 	}
 	latest, span := s.copyDeletionPage(topology.VersionSpan{Until: s.Lineage.Version})
 	checkpoint.OmittedDeletions.Until = max(span.After, s.PrunedVersion)

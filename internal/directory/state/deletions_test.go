@@ -25,7 +25,7 @@ func TestOldBackupGetsEveryDeletionInPages(t *testing.T) {
 		for round := 0; round == 0 || !stored.GetMissingDeletions().IsEmpty(); round++ {
 			deleteStream(7000 * round) // replaces a deletion of a later page
 			sent, err := s.MakeCheckpoint(scan.NoLock{}, topology.CheckpointReport{
-				CheckpointID: stored.GetID(), IsMergeable: true, AcceptsDeletionPages: true, MissingDeletions: stored.GetMissingDeletions(),
+				CheckpointID: stored.GetID(), IsMergeable: true, MissingDeletions: stored.GetMissingDeletions(),
 			})
 			if err != nil || round > 3 || len(sent.Deletions) > 12_000 {
 				t.Fatalf("%s: round %d has error %v, and sends %d deletions", name, round, err, len(sent.Deletions))

@@ -147,15 +147,12 @@ func TestEndListsAShortSegmentThatHasAPicture(t *testing.T) {
 	}
 }
 
-func TestFillerAfterALongSegmentIsNominalOnlyUntilTheLimit(t *testing.T) {
+func TestFillerAfterALongSegmentIsAsLong(t *testing.T) {
 	const duration = 1100 * time.Millisecond
-	for limit, expected := range map[time.Duration]time.Duration{time.Minute: time.Second, 2 * time.Second: duration} {
-		b := newBroadcast()
-		b.windows[0].SetNominalFillerUntil(time.Unix(0, int64(b.now+limit)))
-		b.send(6, duration, true)
-		if b.wait(20 * time.Second); b.windows[0].getLast().Name.Duration != expected {
-			t.Errorf("with a limit after %v, expected filler of %v in\n%s", limit, expected, render(b.windows[0]))
-		}
+	b := newBroadcast()
+	b.send(6, duration, true)
+	if b.wait(20 * time.Second); b.windows[0].getLast().Name.Duration != duration {
+		t.Errorf("expected filler of %v in\n%s", duration, render(b.windows[0]))
 	}
 }
 

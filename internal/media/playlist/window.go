@@ -66,14 +66,13 @@ type Window struct {
 	lastSequence segment.Sequence
 	fillerAt     time.Duration
 	// fillerInterval is timeline.GetFillerDuration of the last segment.
-	fillerInterval     time.Duration
-	finalSequence      segment.Sequence // see SetFinalSequence
-	nominalFillerUntil time.Time        // see SetNominalFillerUntil
-	changedAt          time.Duration
-	startedAt          time.Duration // when the first item was listed
-	overlappedAt       time.Duration // when a segment first started within the present filler, or 0
-	isEnded            bool
-	hasDiverged        bool
+	fillerInterval time.Duration
+	finalSequence  segment.Sequence // see SetFinalSequence
+	changedAt      time.Duration
+	startedAt      time.Duration // when the first item was listed
+	overlappedAt   time.Duration // when a segment first started within the present filler, or 0
+	isEnded        bool
+	hasDiverged    bool
 }
 
 // GetItems returns the listed items, which later calls do not modify, and the incomplete segment after them or nil.
@@ -88,9 +87,6 @@ func (w *Window) HasDiverged() bool { return w.hasDiverged }
 
 // SetFinalSequence states the stream's last segment, so that the playlist ends with filler if it lacks that one.
 func (w *Window) SetFinalSequence(sequence segment.Sequence) { w.finalSequence = sequence }
-
-// SetNominalFillerUntil makes the filler after any segment captured before limit last 1 s, as in release 547cd82.
-func (w *Window) SetNominalFillerUntil(limit time.Time) { w.nominalFillerUntil = limit }
 
 // Insert offers a complete segment. It ignores one that it has seen or passed.
 func (w *Window) Insert(added Item) {
@@ -323,7 +319,7 @@ func (w *Window) appendSegment(added *Item, isDiscontinuous bool) {
 	w.lastSequence, w.fillerAt = added.Name.Sequence, added.ArrivedAt+fillerTimeout
 	w.overlappedAt, w.fillerInterval = 0, fillerDuration
 	w.hasDiverged = w.hasDiverged || added.Listed.Media != added.Source.Media
-	if !added.IsOpaque && !added.CaptureTime.Before(w.nominalFillerUntil) {
+	if !added.IsOpaque {
 		w.fillerInterval = timeline.GetFillerDuration(added.Duration)
 	}
 }

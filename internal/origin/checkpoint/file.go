@@ -18,8 +18,8 @@ import (
 // FileName is beside the log, so that it is part of every copy of it. gzip supplies the checksum.
 const FileName = "checkpoint.v1.json.gz"
 
-// mergedFileName is a copy that survives a rollback to release 5e76e0c, which replaces FileName by the directory's
-// pruned checkpoint.
+// mergedFileName is a copy that earlier releases wrote. It has the deletions that release 5e76e0c dropped from
+// FileName after a rollback.
 const mergedFileName = "merged-checkpoint.v1.json.gz"
 
 // fileContent also says which cluster and shard the disk belongs to.
@@ -88,11 +88,6 @@ func (f fileContent) save(disk store.FileSystem) error {
 	writer := gzip.NewWriter(&compressed)
 	if err := errors.Join(json.NewEncoder(writer).Encode(f), writer.Close()); err != nil {
 		return err
-	}
-	if c := f.Checkpoint; c.IsMergeable && len(c.Deletions) > 0 {
-		if err := replaceFile(disk, mergedFileName, compressed.Bytes()); err != nil {
-			return err
-		}
 	}
 	return errors.Join(replaceFile(disk, FileName, compressed.Bytes()), disk.SyncDirectory())
 }

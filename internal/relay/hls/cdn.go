@@ -73,7 +73,6 @@ func (s *Server) acquireCDNSession(r *request, now instant) (current *session, e
 			entry: s.Admission.Open(s.Now(), r.stream, ledger.Cost{Kind: ledger.KindCDN}),
 		}
 		s.adoptSealHold(current)
-		s.updateFillerRule(current.feed)
 		current.feed.sessionCount++
 		current.activeAt.Store(int64(now))
 		s.placeSession(current, placement{})
@@ -114,17 +113,8 @@ func (s *Server) maintainCDNSession(current *session, now instant) {
 		pulls.rate += (float64(pulls.servedSize.Swap(0)) - pulls.rate*elapsed.Seconds()) / window
 		pulls.measuredAt = now
 	}
-	s.updateFillerRule(f)
 	s.reserveForCDN(current)
 	s.maintainCDNDrain(current, now)
-}
-
-// updateFillerRule gives the filler of a CDN's feed the same names as at sources of release 547cd82, while there are any.
-func (s *Server) updateFillerRule(f *feed) {
-	limit := s.Overflow.GetNominalFillerUntil()
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	f.window.SetNominalFillerUntil(limit)
 }
 
 // describeCopies returns topology.CDNReport.Copies.

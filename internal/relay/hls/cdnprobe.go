@@ -25,7 +25,7 @@ type probeState uint8
 const (
 	probeDue probeState = iota
 	probeRunning
-	probeInconclusive // the relay cannot reach the CDN, or another source is of release 547cd82
+	probeInconclusive // the relay cannot reach the CDN
 )
 
 // FetchStatus is Options.FetchStatus over HTTP. getTLSConfig returns a configuration for HTTP/1.1 at a host.

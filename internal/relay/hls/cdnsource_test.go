@@ -20,7 +20,6 @@ func (c *testCluster) formatAtOtherSource(address string) string {
 
 func TestEverySourceListsTheSameURIsForGStreamer(t *testing.T) {
 	c, _ := startFullCluster(t)
-	c.loads.Store(&topology.Loads{CDN: topology.CDNHint{HasSharedTimeline: true}})
 	c.userAgent = "GStreamer"
 	variant := c.join("edge-0", "")[1]
 	c.listURIs(variant)

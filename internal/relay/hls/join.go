@@ -229,7 +229,7 @@ func (s *Server) sendOverflow(j *join, directoryURL string) {
 	renditions, requested := j.decided.GetOverflowTerms()
 	m := multivariant{renditions: renditions[:requested+1]}
 	quirk := j.claim.quirk
-	if quirk == playlist.QuirkKeepsTimeline && s.Overflow.HasSharedTimeline() {
+	if quirk == playlist.QuirkKeepsTimeline {
 		quirk = playlist.QuirkKeepsSharedTimeline
 	}
 	m.pathways = []pathway{newCDNPathway(directoryURL, m.renditions, quirk)}

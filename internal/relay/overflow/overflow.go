@@ -88,8 +88,8 @@ func (t *Table) GetCDNURL() string {
 	if t == nil {
 		return ""
 	}
-	view, loads := t.options.GetView(), t.options.GetLoads()
-	if view == nil || loads != nil && loads.CDN.HasOutdatedRelay {
+	view := t.options.GetView()
+	if view == nil {
 		return ""
 	}
 	return view.Policy.CDNURL
@@ -101,20 +101,6 @@ func (t *Table) GetReturnShare(now time.Time) float64 {
 		return loads.CDN.ReturnShare
 	}
 	return 0
-}
-
-// HasSharedTimeline is topology.CDNHint.HasSharedTimeline.
-func (t *Table) HasSharedTimeline() bool {
-	loads := t.options.GetLoads()
-	return loads != nil && loads.CDN.HasSharedTimeline
-}
-
-// GetNominalFillerUntil is topology.CDNHint.NominalFillerUntil, or the zero time.
-func (t *Table) GetNominalFillerUntil() time.Time {
-	if loads := t.options.GetLoads(); loads != nil && loads.CDN.NominalFillerUntil != 0 {
-		return time.UnixMilli(loads.CDN.NominalFillerUntil)
-	}
-	return time.Time{}
 }
 
 // FormatURL returns the directory of a show at the CDN, or "" if there is none. It is the same at every relay.
