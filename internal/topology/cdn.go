@@ -22,6 +22,8 @@ type CDNCopies struct {
 	HasSource bool `json:"source,omitempty"`
 	// FreeRate is open to further copies, in wire bytes per second.
 	FreeRate int64 `json:"free,omitempty"`
+	// LargestRate is that of the largest stream's copy, in wire bytes per second.
+	LargestRate int64 `json:"largest,omitempty"`
 	// Streams has the HashCDNStream of each stream whose pulls are served, in ascending order.
 	Streams []uint32 `json:"streams,omitempty"`
 }

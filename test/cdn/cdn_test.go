@@ -65,10 +65,7 @@ func startOverflow(t *testing.T) *testCluster {
 	for range viewerCount {
 		startViewer(t, queueContext, client.ViewerOptions{Entries: edgeURLs, Stream: stream, Token: token})
 	}
-	testutil.WaitUntil(t, "the cluster is full", func() bool {
-		nodes, err := c.Admin.ListNodes(t.Context())
-		return err == nil && !slices.ContainsFunc(nodes, hasCapacity)
-	})
+	harness.WaitUntilFull(t, c.Cluster, hasCapacity)
 	leaveQueue() // so that any later queue is the CDN's audience
 	testutil.WaitUntil(t, "nobody is queued", func() bool { return c.countQueued(t) == 0 })
 	if _, err := c.audience.fetch(c.audience.streamURL+"/index.m3u8", http.StatusUnauthorized); err != nil {
@@ -80,8 +77,7 @@ func startOverflow(t *testing.T) *testCluster {
 
 func hasCapacity(node admin.Node) bool {
 	const viewerRate = 220_000 // of the clip's declared bitrate, on the wire
-	report := node.LastReport
-	return scenario.Tier(node.Tier).IsRelay() && (report == nil || report.Limit-report.Reserved > viewerRate)
+	return node.LastReport.Limit-node.LastReport.Reserved > viewerRate
 }
 
 // startViewer adds a viewer that stays until the test ends, unless queueContext ends before it is admitted.

@@ -94,30 +94,15 @@ func (c *testCluster) fillWithViewers(t *testing.T, stream string) context.Cance
 	for range viewerCount {
 		joinViewer(t, ctx, client.ViewerOptions{Entries: c.edgeURLs, Stream: stream})
 	}
-	// A relay also queues a burst of joins while it has free capacity, so a queued viewer does not show that it is full.
-	waitUntil(t, "no relay has capacity for another viewer", func() bool {
-		nodes, err := c.Admin.ListNodes(t.Context())
-		return err == nil && isClusterFull(nodes)
-	})
+	c.waitUntilFull(t)
 	return closeViewers
 }
 
-// isClusterFull reports whether the only edge has a queue, and every relay has less free capacity than one of its viewers reserves.
-func isClusterFull(nodes []admin.Node) bool {
-	var viewerCost, maxFreeRate float64
-	for _, node := range nodes {
-		report := node.LastReport
-		if report == nil {
-			return false
-		}
-		if scenario.Tier(node.Tier).IsRelay() {
-			maxFreeRate = max(maxFreeRate, report.Limit-report.Reserved)
-		}
-		if scenario.Tier(node.Tier) == scenario.TierEdge && report.ViewerCount > 0 && report.Queued > 0 {
-			viewerCost = report.Reserved / float64(report.ViewerCount)
-		}
-	}
-	return maxFreeRate < viewerCost
+// waitUntilFull returns once the edge has a queue that no relay serves.
+func (c *testCluster) waitUntilFull(t *testing.T) {
+	harness.WaitUntilFull(t, c.Cluster, func(node admin.Node) bool {
+		return scenario.Tier(node.Tier) == scenario.TierEdge && node.LastReport.Queued == 0
+	})
 }
 
 // joinViewer starts a viewer that stays until ctx ends, and returns once it is admitted or queued.

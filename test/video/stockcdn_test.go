@@ -34,10 +34,7 @@ func testStockPlayersOverflowToTheCDNAndSteeredOnesReturn(t *testing.T) {
 	for range viewerCount {
 		joinViewer(t, ctx, client.ViewerOptions{Entries: c.edgeURLs, Stream: stream})
 	}
-	waitUntil(t, "no relay has capacity for another viewer", func() bool {
-		nodes, err := c.Admin.ListNodes(t.Context())
-		return err == nil && isClusterFull(nodes)
-	})
+	c.waitUntilFull(t)
 	players := startAllPlayers(t, c.edgeURLs[0]+hls.FormatEntryPath(stream)+"?pin=1")
 	checkPlayers(t, "start", players, time.Now())
 	checkPlayers(t, "at the CDN", players, time.Now().Add(proofDuration))

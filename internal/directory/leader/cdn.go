@@ -43,6 +43,7 @@ func combineCDNCopies(relays []*Session) *topology.CDNCopies {
 			return nil
 		case copies.HasSource:
 			combined.HasSource, combined.FreeRate = true, max(combined.FreeRate, copies.FreeRate)
+			combined.LargestRate = max(combined.LargestRate, copies.LargestRate)
 			combined.Streams = append(combined.Streams, copies.Streams...)
 		default:
 			lowestRate = min(lowestRate, copies.FreeRate)

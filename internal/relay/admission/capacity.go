@@ -119,7 +119,7 @@ func (c *Controller) fitsChange(priority ledger.Priority, current, next ledger.C
 
 // leavesExpectedLoad reports whether addedRate at priority leaves what getFree holds back.
 func (c *Controller) leavesExpectedLoad(priority ledger.Priority, addedRate float64) bool {
-	if addedRate <= 0 || priority >= ledger.PriorityKeep {
+	if addedRate <= 0 || priority >= ledger.PriorityKeep && c.ledger.GetHeldRate(priority) == 0 {
 		return true
 	}
 	// Where the link does not bind, the free rate counts typical newcomers, and a larger session is only one of them.

@@ -66,3 +66,16 @@ func (c *Controller) SumHolds(reason ledger.HoldReason) float64 {
 	defer c.mutex.Unlock()
 	return c.ledger.SumHolds(reason)
 }
+
+// cdnFailoverHoldTime outlasts the hint's mention of a source that has failed, until the CDN has tried the others.
+const cdnFailoverHoldTime = 10 * time.Second
+
+// HoldForCDN keeps rate from resumes that can go to another relay. A rate of 0 or less ends that.
+func (c *Controller) HoldForCDN(now time.Time, rate float64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.ledger.SetHold(ledger.Hold{
+		Reason: ledger.HoldCDNFailover, Rate: rate, ExpiresAt: now.Add(cdnFailoverHoldTime),
+		BlockedPriorities: 1 << ledger.PriorityResume,
+	})
+}

@@ -129,12 +129,27 @@ func (s *Server) describeCopies(now instant) *topology.CDNCopies {
 			s.pulledAt = now
 			if pulls.copyRate.Load() > 0 && (pulls.refusedAt == 0 || now-pulls.refusedAt > refusalTimeout) {
 				copies.Streams = append(copies.Streams, topology.HashCDNStream(current.feed.stream))
+				copies.LargestRate = max(copies.LargestRate, pulls.copyRate.Load())
 			}
 		}
 	}
 	slices.Sort(copies.Streams)
 	copies.HasSource = s.pulledAt != 0 && now-s.pulledAt < sourceTimeout
 	return copies
+}
+
+// holdForCDNFailover keeps the failover reserve open to the largest copy that the CDN pulls elsewhere. The viewers of a
+// source that fails arrive here when its pulls do, and could otherwise take all of it. own is describeCopies.
+func (s *Server) holdForCDNFailover(own *topology.CDNCopies) {
+	if own == nil {
+		return
+	}
+	if all := s.Overflow.GetCopyHint(s.Now()); all != nil && all.LargestRate > 0 {
+		missingRate := float64(all.LargestRate - own.LargestRate)
+		s.Admission.HoldForCDN(s.Now(), missingRate-cdnLinkShare*s.Self.EgressRate)
+	} else if own.LargestRate > 0 {
+		s.Admission.HoldForCDN(s.Now(), 0)
+	}
 }
 
 // reserveForCDN adjusts the session's reservation, and reports whether it covers a copy of each pulled or added rendition.

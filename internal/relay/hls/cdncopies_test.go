@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -61,4 +62,26 @@ func TestSourceReportsTheStreamsThatItCopies(t *testing.T) {
 			t.Errorf("%s reports %+v", id, copies)
 		}
 	}
+}
+
+func TestResumesLeaveCapacityForACopyThatTheCDNPullsElsewhere(t *testing.T) {
+	c, _ := startFullCluster(t)
+	c.setBroadcast(8*testSegmentSize, 8*0.12*testLinkRate)
+	c.publish(4)
+	source, next := c.relays["edge-0"], c.relays["edge-1"]
+	variant := c.join("edge-1", "")[1]
+	c.play(variant, "edge-0", 1)
+	var report topology.Report
+	source.sweep(0)
+	source.FillReport(&report)
+	c.loads.Store(&topology.Loads{ReceivedAt: time.Now().Add(time.Hour), CDN: topology.CDNHint{Copies: report.CDN.Copies}})
+	next.sweep(0)
+	resumed := next.Admission.Open(time.Now(), "other", ledger.Cost{Kind: ledger.KindViewer})
+	for cost := resumed.Cost; next.Admission.TryChange(time.Now(), resumed, cost, ledger.PriorityResume); {
+		cost.Rate += 0.001 * testLinkRate
+	}
+	if resumed.Rate == 0 {
+		t.Fatal("no resume fits")
+	}
+	c.fetch(c.formatAtOtherSource(variant), http.StatusOK)
 }

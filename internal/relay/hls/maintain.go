@@ -103,6 +103,7 @@ func (s *Server) sweepSessions(now instant) {
 	}
 	s.unmovableCount.Store(int64(unmovableCount))
 	s.copies.Store(s.describeCopies(now))
+	s.holdForCDNFailover(s.copies.Load())
 	s.Overflow.Tick(s.Now())
 	s.trimUnused(now)
 }

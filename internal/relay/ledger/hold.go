@@ -18,6 +18,7 @@ const (
 	HoldLargeLoss                            // the viewers of several failed relays, which are still arriving
 	HoldDisplaced                            // those that wait here, or were lowered
 	HoldDomainReserve                        // the viewers of the largest failure domain
+	HoldCDNFailover                          // a copy that the CDN pulls from another relay
 	HoldReasonCount
 )
 
@@ -30,6 +31,7 @@ var holdReasonNames = [HoldReasonCount]string{
 	HoldLargeLoss:          "large_loss",
 	HoldDisplaced:          "displaced",
 	HoldDomainReserve:      "domain_reserve",
+	HoldCDNFailover:        "cdn_failover",
 }
 
 // String returns the reason's metric label.

@@ -29,7 +29,7 @@ func computeCopyRate(renditions []segment.Rendition) (rate float64) {
 // HasCopy reports whether the CDN's sources copy stream, or have the capacity to copy its renditions.
 // If those are not known, it assumes the rate of the latest stream that TryOfferCopy was asked about.
 func (t *Table) HasCopy(stream string, renditions []segment.Rendition, now time.Time) bool {
-	copies := t.getCopyHint(now)
+	copies := t.GetCopyHint(now)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	rate := t.latestCopyRate
@@ -41,7 +41,7 @@ func (t *Table) HasCopy(stream string, renditions []segment.Rendition, now time.
 
 // TryOfferCopy is HasCopy for a viewer that is then sent to the CDN. It counts a new copy as taken.
 func (t *Table) TryOfferCopy(stream string, renditions []segment.Rendition, now time.Time) bool {
-	copies, hash, rate := t.getCopyHint(now), topology.HashCDNStream(stream), computeCopyRate(renditions)
+	copies, hash, rate := t.GetCopyHint(now), topology.HashCDNStream(stream), computeCopyRate(renditions)
 	if copies == nil {
 		return true
 	}
@@ -57,8 +57,8 @@ func (t *Table) TryOfferCopy(stream string, renditions []segment.Rendition, now 
 	return true
 }
 
-// getCopyHint returns nil if nothing recent is known about the sources.
-func (t *Table) getCopyHint(now time.Time) *topology.CDNCopies {
+// GetCopyHint returns nil if nothing recent is known about the sources.
+func (t *Table) GetCopyHint(now time.Time) *topology.CDNCopies {
 	if loads := t.options.GetLoads(); loads != nil && now.Sub(loads.ReceivedAt) < maxHintAge {
 		return loads.CDN.Copies
 	}
