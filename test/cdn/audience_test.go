@@ -5,6 +5,7 @@ package cdn
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -15,6 +16,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -27,9 +29,13 @@ const (
 	steeringInterval = 10 * time.Second
 	// startCount is the segments from the end at which a viewer starts, as HOLD-BACK says.
 	startCount = 4
+	// maxAdmittedCount joins may find capacity that a full cluster has freed, such as that of an ended subscription.
+	maxAdmittedCount = 3
 )
 
 var (
+	errAdmitted = errors.New("a relay admitted the join, expected the CDN")
+
 	uriPattern      = regexp.MustCompile(`(?m)^[^#\n].*$`)
 	steeringPattern = regexp.MustCompile(`SERVER-URI="([^"]+)`)
 )
@@ -43,6 +49,8 @@ type audience struct {
 	token     string
 	cdnURL    string
 	running   sync.WaitGroup
+
+	admittedCount atomic.Int32
 
 	mutex   sync.Mutex
 	viewers []*viewer
@@ -83,6 +91,10 @@ func (a *audience) fetch(address string, expectedStatus int) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	if response.StatusCode == http.StatusOK && expectedStatus == http.StatusServiceUnavailable {
+		a.running.Go(func() { io.Copy(io.Discard, response.Body) }) // the session keeps its capacity until a.ctx ends
+		return nil, errAdmitted
+	}
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
 	if response.StatusCode != expectedStatus {
@@ -104,6 +116,9 @@ func (a *audience) grow(count int) {
 		a.running.Go(func() {
 			time.Sleep(time.Duration(index%20) * pollInterval / 20)
 			listSegments, err := join()
+			for errors.Is(err, errAdmitted) && a.admittedCount.Add(1) <= maxAdmittedCount {
+				listSegments, err = join()
+			}
 			for ; err == nil; time.Sleep(pollInterval) {
 				var addresses []string
 				if addresses, err = listSegments(); err == nil {
@@ -128,8 +143,10 @@ func (a *audience) joinByHLS() (listSegments func() ([]string, error), err error
 	}
 	text, err := fetchChecked(address)
 	variant := uriPattern.FindString(text)
-	if err != nil || !strings.HasPrefix(variant, a.cdnURL) {
-		return nil, fmt.Errorf("the join got %q, expected the CDN: %v", text, err)
+	if err != nil {
+		return nil, err
+	} else if !strings.HasPrefix(variant, a.cdnURL) {
+		return nil, errAdmitted
 	}
 	steeringURL, steeredAt := steeringPattern.FindStringSubmatch(text)[1], time.Time{}
 	return func() (addresses []string, err error) {
@@ -152,8 +169,10 @@ func (a *audience) joinByHLS() (listSegments func() ([]string, error), err error
 func (a *audience) joinNatively() (listSegments func() ([]string, error), err error) {
 	var refusal wire.Refusal
 	body, err := a.fetch(a.streamURL+"/live?cdn=1&token="+a.token, http.StatusServiceUnavailable)
-	if err != nil || json.Unmarshal(body, &refusal) != nil || !strings.HasPrefix(refusal.CDN, a.cdnURL) {
-		return nil, fmt.Errorf("the join got %q, expected the CDN: %v", body, err)
+	if err != nil {
+		return nil, err
+	} else if json.Unmarshal(body, &refusal) != nil || !strings.HasPrefix(refusal.CDN, a.cdnURL) {
+		return nil, fmt.Errorf("the join got %q, expected the CDN", body)
 	}
 	return func() (addresses []string, err error) {
 		var listing struct {

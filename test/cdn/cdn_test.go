@@ -14,7 +14,6 @@ import (
 
 	"github.com/vokalo-live/vokalo/client"
 	"github.com/vokalo-live/vokalo/internal/auth"
-	"github.com/vokalo-live/vokalo/internal/directory/admin"
 	"github.com/vokalo-live/vokalo/internal/lab/cluster"
 	"github.com/vokalo-live/vokalo/internal/lab/scenario"
 	"github.com/vokalo-live/vokalo/internal/testutil"
@@ -65,7 +64,7 @@ func startOverflow(t *testing.T) *testCluster {
 	for range viewerCount {
 		startViewer(t, queueContext, client.ViewerOptions{Entries: edgeURLs, Stream: stream, Token: token})
 	}
-	harness.WaitUntilFull(t, c.Cluster, hasCapacity)
+	harness.WaitUntilFull(t, c.Cluster)
 	leaveQueue() // so that any later queue is the CDN's audience
 	testutil.WaitUntil(t, "nobody is queued", func() bool { return c.countQueued(t) == 0 })
 	if _, err := c.audience.fetch(c.audience.streamURL+"/index.m3u8", http.StatusUnauthorized); err != nil {
@@ -73,11 +72,6 @@ func startOverflow(t *testing.T) *testCluster {
 	}
 	c.grow(t, smallAudience)
 	return c
-}
-
-func hasCapacity(node admin.Node) bool {
-	const viewerRate = 220_000 // of the clip's declared bitrate, on the wire
-	return node.LastReport.Limit-node.LastReport.Reserved > viewerRate
 }
 
 // startViewer adds a viewer that stays until the test ends, unless queueContext ends before it is admitted.

@@ -18,7 +18,6 @@ import (
 	"github.com/vokalo-live/vokalo/client"
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/config"
-	"github.com/vokalo-live/vokalo/internal/directory/admin"
 	"github.com/vokalo-live/vokalo/internal/lab/cluster"
 	"github.com/vokalo-live/vokalo/internal/lab/scenario"
 	"github.com/vokalo-live/vokalo/internal/media/clip"
@@ -94,15 +93,8 @@ func (c *testCluster) fillWithViewers(t *testing.T, stream string) context.Cance
 	for range viewerCount {
 		joinViewer(t, ctx, client.ViewerOptions{Entries: c.edgeURLs, Stream: stream})
 	}
-	c.waitUntilFull(t)
+	harness.WaitUntilFull(t, c.Cluster)
 	return closeViewers
-}
-
-// waitUntilFull returns once the edge has a queue that no relay serves.
-func (c *testCluster) waitUntilFull(t *testing.T) {
-	harness.WaitUntilFull(t, c.Cluster, func(node admin.Node) bool {
-		return scenario.Tier(node.Tier) == scenario.TierEdge && node.LastReport.Queued == 0
-	})
 }
 
 // joinViewer starts a viewer that stays until ctx ends, and returns once it is admitted or queued.

@@ -34,7 +34,7 @@ func testStockPlayersOverflowToTheCDNAndSteeredOnesReturn(t *testing.T) {
 	for range viewerCount {
 		joinViewer(t, ctx, client.ViewerOptions{Entries: c.edgeURLs, Stream: stream})
 	}
-	c.waitUntilFull(t)
+	harness.WaitUntilFull(t, c.Cluster)
 	players := startAllPlayers(t, c.edgeURLs[0]+hls.FormatEntryPath(stream)+"?pin=1")
 	checkPlayers(t, "start", players, time.Now())
 	checkPlayers(t, "at the CDN", players, time.Now().Add(proofDuration))

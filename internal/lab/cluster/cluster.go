@@ -58,6 +58,9 @@ type Options struct {
 	// LowerRelayPriority runs edges and cloud relays at nice 15, so that on a saturated
 	// machine their hundreds of threads do not starve the load workers and the directory.
 	LowerRelayPriority bool
+	// RaiseNodePriority runs every node at nice -10 if this process may do that. Browsers and encoders on the same
+	// cores then do not take the CPU by which a relay sets its limits.
+	RaiseNodePriority bool
 	// AddedShardCount of the scenario's last shards are not part of the new cluster, and Start leaves out their origins.
 	AddedShardCount int
 	// EnableRTMP gives owned relays an RTMP listener, and an SRT listener on the UDP port of the same number.

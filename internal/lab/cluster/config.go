@@ -152,6 +152,8 @@ func (c *Cluster) isOversubscribed() bool {
 // getPriorityPrefix returns the command that starts a node of tier. Only a program sets the priority before the first thread exists.
 func (c *Cluster) getPriorityPrefix(tier scenario.Tier) []string {
 	switch {
+	case c.RaiseNodePriority: // without the privilege, nice only warns
+		return []string{"nice", "-n", "-10"}
 	case !c.LowerRelayPriority || tier == scenario.TierDirectory:
 		return nil
 	case c.isOversubscribed(): // a batch thread that wakes preempts no other

@@ -14,10 +14,10 @@ import (
 // settlingTime is longer than the pauses in which a new cluster gains capacity.
 const settlingTime = 5 * time.Second
 
-// WaitUntilFull returns once no relay has had capacity for settlingTime, in which the viewers and the limits have not
-// grown. One report does not show that: the estimate of the site's link rises in steps, and a seller that is handed
-// off frees part of its edge.
-func WaitUntilFull(t *testing.T, c *cluster.Cluster, hasCapacity func(admin.Node) bool) {
+// WaitUntilFull returns once viewers have been queued for settlingTime, in which the admitted ones and the limits have
+// not grown. One report does not show that a cluster is full: the estimate of the site's link rises in steps, and a
+// seller that is handed off frees part of its edge.
+func WaitUntilFull(t *testing.T, c *cluster.Cluster) {
 	t.Helper()
 	const limitTolerance = 1.02
 	var maxViewerCount int
@@ -37,16 +37,16 @@ func WaitUntilFull(t *testing.T, c *cluster.Cluster, hasCapacity func(admin.Node
 			return false
 		}
 		nodes = slices.DeleteFunc(nodes, func(node admin.Node) bool { return !scenario.Tier(node.Tier).IsRelay() })
-		viewerCount, limit, isFull := 0, 0.0, true
+		viewerCount, limit, hasQueue := 0, 0.0, false
 		for _, node := range nodes {
 			if node.LastReport == nil {
 				return false
 			}
 			viewerCount += node.LastReport.ViewerCount
 			limit += node.LastReport.Limit
-			isFull = isFull && !hasCapacity(node)
+			hasQueue = hasQueue || node.LastReport.Queued > 0
 		}
-		if viewerCount > maxViewerCount || limit > limitTolerance*maxLimit || !isFull {
+		if viewerCount > maxViewerCount || limit > limitTolerance*maxLimit || !hasQueue {
 			maxViewerCount, maxLimit, changedAt = max(maxViewerCount, viewerCount), max(maxLimit, limit), time.Now()
 		}
 		return time.Since(changedAt) > settlingTime

@@ -80,6 +80,7 @@ func StartCluster(t *testing.T, edgeCount int, modifiers ...func(*cluster.Option
 	options := cluster.Options{
 		Scenario: cluster.NewLocalTopology(edgeCount, 1000), Network: network.NewLoopback(),
 		Logger: slog.New(slog.NewTextHandler(t.Output(), nil)), Executable: GetBinary(), EnableRTMP: true,
+		RaiseNodePriority: true,
 	}
 	options.Scenario.Topology.Cloud = nil
 	for _, modify := range modifiers {
