@@ -106,6 +106,7 @@ func (c *Controller) reserveCapacity(now time.Time, n *newcomer) (decision Decis
 	}
 	decision = c.reserveViewer(now, n.ViewerRequest, n.rendition)
 	c.ledger.RecordNewcomer()
+	c.refill.admissions[c.refill.position] += n.cost.Rate
 	return decision, true
 }
 

@@ -25,7 +25,9 @@ type refill struct {
 	// releases holds the rate released in each of the latest ticks. It counts ticks and not time, so it outlasts a
 	// pause.
 	releases [releaseHoldTicks]float64
-	position int
+	// earlierReleases has the ticks before those, and admissions the newcomers of the latest ones.
+	earlierReleases, admissions [releaseHoldTicks]float64
+	position                    int
 }
 
 // recordRelease counts rate toward a sudden loss of viewers. A negative rate exempts a release that follows.
@@ -36,7 +38,15 @@ func (c *Controller) recordRelease(rate float64) {
 
 func (r *refill) advance() {
 	r.position = (r.position + 1) % releaseHoldTicks
-	r.releases[r.position] = 0
+	r.earlierReleases[r.position] = r.releases[r.position]
+	r.releases[r.position], r.admissions[r.position] = 0, 0
+}
+
+// getSuddenLoss returns the latest releases beyond the turnover, which is what was released before too and has been
+// replaced. With short sessions that is the whole load, and withholding it would sustain the queue.
+func (r *refill) getSuddenLoss() float64 {
+	turnover := min(sumRates(r.earlierReleases[:]), sumRates(r.admissions[:]))
+	return sumRates(r.releases[:]) - max(turnover, 0)
 }
 
 func sumRates(rates []float64) (total float64) {
@@ -66,7 +76,7 @@ func (c *Controller) getReserveUsed() float64 {
 
 // getRefillHold returns the rate that newcomers and upgrades must leave free.
 func (c *Controller) getRefillHold() float64 {
-	released := sumRates(c.refill.releases[:])
+	released := c.refill.getSuddenLoss()
 	if released > massReleaseShare*c.ledger.GetLinkRate() && c.refill.isQueueWaiting && len(c.cluster.peers) > 0 {
 		return max(released, c.refill.hold)
 	}

@@ -117,3 +117,28 @@ func TestSilentPeerGetsOnlyViewersThatMustLeave(t *testing.T) {
 		}
 	}
 }
+
+func TestSuddenLossLeavesOutTheTurnover(t *testing.T) {
+	var r refill
+	runTicks := func(count int, releasedRate, admittedRate float64) {
+		for range count {
+			r.advance()
+			r.releases[r.position], r.admissions[r.position] = releasedRate, admittedRate
+		}
+	}
+	expectLoss := func(expected float64) {
+		t.Helper()
+		if loss := r.getSuddenLoss(); loss != expected {
+			t.Fatalf("the sudden loss is %v, expected %v", loss, expected)
+		}
+	}
+	runTicks(releaseHoldTicks, 10, 10) // a new loss counts although it is replaced
+	expectLoss(10 * releaseHoldTicks)
+	runTicks(releaseHoldTicks, 10, 10)
+	expectLoss(0)
+	runTicks(1, 110, 10)
+	expectLoss(100)
+	runTicks(releaseHoldTicks, 0, 0)
+	runTicks(1, 100, 0) // the previous loss does not hide this one
+	expectLoss(100)
+}
