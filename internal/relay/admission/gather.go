@@ -54,7 +54,7 @@ func (c *Controller) isGathered(n *newcomer) bool {
 	return isSmall && n.mayRedirect() && c.self.Tier == topology.TierEdge
 }
 
-// selectGatherTarget returns the edge that serves the region's viewers of a stream that this one lacks, or nil.
+// selectGatherTarget returns the edge that serves the region's viewers of a rendition that this one lacks, or nil.
 func (c *Controller) selectGatherTarget(n *newcomer) *peer {
 	if n.Hops > 0 || n.IsRepeated {
 		return nil
@@ -62,7 +62,8 @@ func (c *Controller) selectGatherTarget(n *newcomer) *peer {
 	if n.Waited == 0 {
 		c.audiences.arrivals.add(n.streamHash)
 	}
-	if isCarried := n.Rates != nil; isCarried || !c.isGathered(n) {
+	isCarried := n.Rates != nil && !n.Unreserved.Has(n.rendition)
+	if isCarried || !c.isGathered(n) {
 		return nil
 	}
 	target, score := c.findGatherTarget(n, func(p *peer) bool {

@@ -36,6 +36,18 @@ func TestSmallStreamIsGatheredOnOneEdge(t *testing.T) {
 	}
 }
 
+func TestEdgeKeepsOnlyTheViewersOfRenditionsThatItReceives(t *testing.T) {
+	c := newTestCluster(12, 1)
+	targetID := c.joinSmallStream(t, "edge-0")
+	entryID := map[bool]string{false: "edge-0", true: "edge-1"}[targetID == "edge-0"]
+	for rendition, expectedID := range []string{entryID, targetID} {
+		request := ViewerRequest{Client: Client{Stream: "small"}, Rates: testRates, Requested: rendition, Unreserved: 1 << 1}
+		if id, _ := c.join(entryID, request); id != expectedID {
+			t.Errorf("a viewer of rendition %d went to %s, expected %s", rendition, id, expectedID)
+		}
+	}
+}
+
 func TestFullGatherTargetPassesAllViewersToOneOtherEdge(t *testing.T) {
 	for _, isHintCurrent := range []bool{false, true} {
 		c := newTestCluster(12, 1)
