@@ -53,6 +53,7 @@ type route struct {
 	audience       int     // here and at subscribing relays
 	hasSubscribers bool
 	secondFeed     secondFeed
+	needsPrefetch  bool
 	isLost         bool // its viewers are handed off
 }
 
@@ -68,9 +69,12 @@ type path struct {
 	isSecondFeed   bool
 	status         wire.Status
 	receivedStatus wire.Status // ahead of status; belongs to Connection.HandleFrame
-	requests       [segment.MaxRenditions]struct{ isActive, hasParts bool }
+	requests       [segment.MaxRenditions]sentRequest
 	reservations   pathReservations
 }
+
+// sentRequest is what a source has been asked for, of one rendition.
+type sentRequest struct{ isActive, hasParts bool }
 
 // reconcileRoute brings a route's paths in line with its demand and with the health of the sources.
 func (r *Router) reconcileRoute(current *route, now time.Time) {
@@ -307,6 +311,7 @@ func (r *Router) openPath(owner *route, t target, mayUseReserve bool, now time.T
 func (r *Router) sendRequests(p *path, demand *live.Demand, now time.Time) {
 	for index, rendition := range demand.Renditions {
 		sent := &p.requests[index]
+		rendition.Parts = rendition.Parts || r.isPrefetched(p, index, rendition)
 		if rendition.Active == sent.isActive && rendition.Parts == sent.hasParts && !rendition.Rewind {
 			continue
 		}

@@ -77,6 +77,7 @@ type Router struct {
 	wasTickLate     bool
 
 	recovery         recovery
+	bursts           burstMeter
 	standIns         standIns
 	witnesses        witnesses
 	observed         Observations
@@ -160,6 +161,7 @@ func (r *Router) Tick(now time.Time) {
 		r.rankedAt = now
 		r.rankRoutes()
 		r.shedRoutes(now)
+		r.updatePrefetches(now)
 	}
 	for _, each := range r.routes {
 		isSettled := each.state == stateSettled && !each.secondFeed.isNeeded
@@ -202,6 +204,7 @@ func (r *Router) updateSources(now time.Time) (isHealthChanged bool) {
 		}
 	}
 	r.recovery.update(removeDemoted(r.listJudgedSources()), r.receivedSize.Swap(0), now)
+	r.bursts.update(r.recovery.isSlowed)
 	r.blameLateParents(now)
 	return isHealthChanged
 }
