@@ -6,6 +6,8 @@ dropped 4,398 sessions. At the lowest rendition the same viewers need about 1,15
 
 ## Who knows the size of the loss
 
+[Probes](peer-probes.md) have since replaced the inference that this section describes.
+
 After a kill, all viewers resume within about 0.3 s. Each surviving edge gets about 45 of them, and has capacity for 12 at their own rendition.
 So the decision must be made by about the fifth.
 

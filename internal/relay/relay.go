@@ -149,6 +149,7 @@ func start(ctx context.Context, node config.Node, keys *auth.Keys, logger *slog.
 		StartEngine: func(limiter *budget.Limiter) *delivery.Engine {
 			return delivery.StartEngine(ctx, limiter, self.EgressRate)
 		},
+		ProbePeer: newPeerProber(ctx),
 	}
 	r.Relay = wiring.New(wiring.Options{
 		Drivers: drivers, Self: self, Keys: keys, Directory: r.directory, Now: time.Now, Seed: rand.Uint64(),

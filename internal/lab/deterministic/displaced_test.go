@@ -88,6 +88,11 @@ func TestViewersOfASilentRegionResumeLower(t *testing.T) {
   target: {tier: edge, region: r03}, may_lower: true, max_missed: 1, max_missed_hls: 3`), 50)
 }
 
+func TestViewersOfARegionThatLosesTheSiteResumeLower(t *testing.T) {
+	requireLowering(t, runLoss(t, fourRegions, 1, everyPlayer, `action: partition, from: [origin, central, directory],
+  for_s: 8, target: {tier: edge, region: r03}, may_lower: true, max_missed: 1, max_missed_hls: 3`), 50)
+}
+
 func TestAThirdOfTheCloudRelaysCostsNoSegment(t *testing.T) {
 	requireLowering(t, runLoss(t, "r01: 2, r02: 2", 12, everyPlayer,
 		"action: kill, target: {tier: cloud, select: random, count: 4}, may_lower: true, max_missed_hls: 3"), 0)
@@ -111,7 +116,7 @@ func runRegionLossWithOnlyHLS(t *testing.T) *Result {
 // A player also leaves a surviving holder after a failed request.
 func TestHLSPlayersOfSurvivingHoldersAreNotLowered(t *testing.T) {
 	if count := runRegionLossWithOnlyHLS(t).Report.Violations["forced_downgrade"]; count > 0 {
-		t.Skipf("expected failure: %d viewers were lowered", count)
+		t.Errorf("%d viewers were lowered, expected none", count)
 	}
 }
 
@@ -152,7 +157,7 @@ func TestLossThatFillsTheSiteLinkDisturbsNobodyElse(t *testing.T) {
 	text := fmt.Sprintf(lossFormat, fourRegions, 1, "accept_lower_share: 0.5", fault)
 	text = strings.Replace(text, "central: {count: 3, mbps: 110}", "central: {count: 3, mbps: 200}\n  site_mbps: 300", 1)
 	if report := runLossScenario(t, topology.ReserveRelay, text).Report; !report.Passed {
-		t.Skipf("expected failure: violations = %v", report.Violations)
+		t.Errorf("violations = %v, expected none", report.Violations)
 	}
 }
 
@@ -179,6 +184,6 @@ func TestViewersOfOneRegionThatLoseTheirOwnNetworkAreNotLowered(t *testing.T) {
 	const fault = "action: partition, from: [all], for_s: 2, target: {tier: viewer, region: r02, select: random, share: 1}"
 	text := fmt.Sprintf(lossFormat, fourRegions, 1, everyPlayer, fault)
 	if count := runLossScenario(t, topology.ReserveRelay, text).Report.Violations["forced_downgrade"]; count > 0 {
-		t.Skipf("expected failure: %d viewers were lowered", count)
+		t.Errorf("%d viewers were lowered, expected none", count)
 	}
 }

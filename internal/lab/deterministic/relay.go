@@ -43,8 +43,10 @@ func startRelay(n *node) *relayProcess {
 	keys.SetTicketKeys(auth.TicketKeys{Secrets: [][]byte{[]byte("the ticket key of every simulation")}})
 	r := &relayProcess{nodeProcess: newNodeProcess(n, 0), sourceClients: map[*upstream.Source]*linkClient{}}
 	r.Relay = wiring.New(wiring.Options{
-		Drivers: wiring.Drivers{StartUpstream: r.startUpstream, StartGateway: r.startGateway, StartEngine: r.startEngine},
-		Self:    n.description, Keys: keys, Directory: r.agent, Settings: sim.options.Admission,
+		Drivers: wiring.Drivers{
+			StartUpstream: r.startUpstream, StartGateway: r.startGateway, StartEngine: r.startEngine, ProbePeer: r.probePeer,
+		},
+		Self: n.description, Keys: keys, Directory: r.agent, Settings: sim.options.Admission,
 		Now: r.process.Now, Seed: sim.Random.Uint64(), Logger: n.logger,
 	})
 	r.limiter = r.Limiter
@@ -114,6 +116,8 @@ func (r *relayProcess) accept(socket *model.Socket) {
 			r.acceptViewer(socket, first)
 		case *ingestRequest:
 			r.acceptBroadcaster(socket, first)
+		case probeRequest:
+			socket.Close()
 		case linkHello:
 			r.serveSubscriber(r.Parent, r.acceptLink(socket, first, r.GetParentLinkOptions()))
 		}

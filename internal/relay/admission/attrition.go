@@ -2,6 +2,7 @@ package admission
 
 import (
 	"slices"
+	"time"
 
 	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 	"github.com/vokalo-live/vokalo/internal/topology"
@@ -31,11 +32,38 @@ func (c *Controller) sumOutsideReserve(loads *topology.Loads) float64 {
 	return rate
 }
 
-// isDisplacedByAttrition reports whether the viewer of request leaves a relay that has failed it, while others are
-// demoted and the reserve that is left would not hold its viewers. The central tier does not count: its parents
-// need that capacity when one of them stalls.
-func (c *Controller) isDisplacedByAttrition(request *ViewerRequest) bool {
-	isLeft := func(p *peer) bool { return computeTag(p.hash) == request.Previous }
+// judgeAttrition lowers a viewer whose relay has failed it, while others are demoted and the reserve that is left would
+// not hold that relay's viewers. evidence is nil for a handoff.
+func (c *Controller) judgeAttrition(now time.Time, client *Client, evidence *probe) Verdict {
+	left := c.findRelayBeyondReserve(client.Previous)
+	switch {
+	case left == nil:
+		return VerdictKeep
+	case evidence == nil && !c.hasLostCapacity(left):
+		return VerdictKeep
+	case evidence == nil, evidence.isDown, left.isDemoted() && client.Handoff == wire.HandoffUpstreamLost:
+		c.extendLargeLoss(now)
+		return VerdictLower
+	case evidence.isPending():
+		return VerdictPending
+	}
+	return VerdictKeep
+}
+
+// hasLostCapacity reports whether left hands viewers off for a fault of its own. If only relays of its region are
+// demoted, their viewers' network may have failed, which they cannot tell from a slow link.
+func (c *Controller) hasLostCapacity(left *peer) bool {
+	isDemotedElsewhere := func(p *peer) bool {
+		return p.isDemoted() && !isCentral(p.Node) && p.CountSharedRisks(left.Node) == 0
+	}
+	return left.isDemoted() && !slices.Contains(c.cluster.withheld.peers, left) &&
+		slices.ContainsFunc(c.cluster.penalized, isDemotedElsewhere)
+}
+
+// findRelayBeyondReserve returns the relay with tag if others are demoted, and the reserve that is left would not hold
+// its viewers. The central tier does not count: its parents need that capacity when one of them stalls.
+func (c *Controller) findRelayBeyondReserve(tag Tag) *peer {
+	isLeft := func(p *peer) bool { return computeTag(p.hash) == tag }
 	demotedCount := 0
 	for _, p := range c.cluster.penalized {
 		if p.isDemoted() && !isCentral(p.Node) && !isLeft(p) {
@@ -43,30 +71,18 @@ func (c *Controller) isDisplacedByAttrition(request *ViewerRequest) bool {
 		}
 	}
 	if demotedCount < minDemotedCount {
-		return false
+		return nil
 	}
 	index := slices.IndexFunc(c.cluster.peers, isLeft)
 	if index < 0 || isCentral(c.cluster.peers[index].Node) {
-		return false
+		return nil
 	}
 	left := c.cluster.peers[index]
 	lostRate := left.shares[ledger.PriorityCrowd] * left.EgressRate
-	return lostRate > usableCapacityShare*c.health.outsideReserve && c.hasFailedViewer(left, request)
-}
-
-// hasFailedViewer reports whether the viewer of request leaves left for a fault of that relay, and not of its own path.
-func (c *Controller) hasFailedViewer(left *peer, request *ViewerRequest) bool {
-	if request.Handoff == wire.HandoffOverload {
-		hasLostCapacity := !slices.Contains(c.cluster.withheld.peers, left)
-		return left.isDemoted() && hasLostCapacity
+	if lostRate <= usableCapacityShare*c.health.outsideReserve {
+		return nil
 	}
-	if !c.hasLostRelay(&request.Client) || request.Evidence == NoEvidence {
-		return false
-	}
-	// One viewer alone may have a path that fails. When many have, they leave this relay as fast as they arrive.
-	history := &c.loss.failovers
-	namedCount := float64(history.all.counts[request.Previous]) - history.countCancelled()
-	return namedCount > 1 || left.isDemoted() && namedCount > 0
+	return left
 }
 
 // getParentExcess returns the rate of the viewers that must leave a central relay while another has a penalty. At that

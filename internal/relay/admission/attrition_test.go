@@ -21,10 +21,13 @@ func TestFailureAfterAPenaltyLowersOnlyIfTheReserveIsUsed(t *testing.T) {
 		penalized     []int
 		refillRate    float64
 		expectedCount int
-	}{{[]int{7, 13}, 0, 2}, {[]int{7, 13}, 2 * testRate, 0}, {[]int{7}, 0, 0}, {[]int{0, 7}, 0, 0}, {nil, 0, 0}} {
+	}{{[]int{7, 13}, 0, 3}, {[]int{7, 13}, 2 * testRate, 0}, {[]int{7}, 0, 0}, {[]int{0, 7}, 0, 0}, {nil, 0, 0}} {
 		c := newLossCluster(1, 1)
 		c.penalize(testRate-test.refillRate, test.penalized...)
-		// The first viewer may have a path that fails.
+		if c.isLowered(1) {
+			t.Errorf("%+v: a viewer of a running relay was lowered", test)
+		}
+		c.addRelays(c.silent, 1)
 		if count := c.countLowered(3, 1); count != test.expectedCount {
 			t.Errorf("%+v: %d of 3 viewers of edge-0 were lowered", test, count)
 		}
@@ -40,7 +43,7 @@ func TestHandoffWhileAParentIsSilentBlamesNoEdge(t *testing.T) {
 	for index := range 12 {
 		request := c.newResume(index % 3)
 		request.Handoff = wire.HandoffUpstreamLost
-		if decision := c.relay.AdmitViewer(c.now, request); decision.Action == Admit && decision.Rendition != highRendition {
+		if decision := c.admit(request); decision.Action == Admit && decision.Rendition != highRendition {
 			t.Fatalf("viewer %d was lowered", index)
 		}
 	}

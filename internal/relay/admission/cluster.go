@@ -214,7 +214,7 @@ func (c *Controller) fillPools(loads *topology.Loads, senders senderCounts) {
 	}
 	for _, load := range loads.Relays {
 		p := k.peersByID[load.NodeID]
-		if p == nil || c.loss.isSuspect(p) {
+		if p == nil || c.isUnusable(p) {
 			continue
 		}
 		p.hasLoad, p.reserveFree = true, load.ReserveFree

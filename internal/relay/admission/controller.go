@@ -72,7 +72,8 @@ type Controller struct {
 
 	forecast   forecast
 	refill     refill
-	loss       lossDetector
+	loss       lossState
+	probes     probeTable
 	unanswered unansweredMeter
 	tickets    ticketHistory
 	starts     startSchedule
@@ -96,8 +97,8 @@ func NewController(self topology.Node, settings Settings, seed uint64) *Controll
 	c := &Controller{
 		self: self, settings: settings, random: rand.New(rand.NewPCG(seed, 0)), ledger: ledger.New(self),
 		selfHash: topology.HashString(self.ID), audiences: audienceEstimator{sessionDuration: initialSessionDuration},
-		site: sitelink.NewShare(sitelink.Config{DeclaredRate: settings.SiteRate, RelayRate: self.EgressRate}),
-		loss: lossDetector{suspects: failedRelays{}, lostRelays: failedRelays{}},
+		site:   sitelink.NewShare(sitelink.Config{DeclaredRate: settings.SiteRate, RelayRate: self.EgressRate}),
+		probes: probeTable{byPeerID: map[string]*probe{}},
 	}
 	c.gatherWeights = gatherWeights{}
 	c.health.monitor = healthscore.NewMonitor(TickInterval)
@@ -171,8 +172,7 @@ func (c *Controller) Tick(now time.Time, evidence *ledger.Evidence) ledger.Estim
 	c.audiences.arrivals.decay(elapsed, c.audiences.sessionDuration)
 	c.refreshStaleLoads(now)
 	c.refill.advance()
-	c.loss.advance(now, elapsed)
-	c.observeHintAge(now)
+	c.advanceLoss(now)
 	c.starts.advance(now, c.getSpareRate())
 	c.tickets.advance(now)
 	c.advanceForecast(elapsed)

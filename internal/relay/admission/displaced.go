@@ -18,13 +18,16 @@ const lastHopShare = 0.01
 // maxSiteRestoreShare of what newcomers could take of a site's link with a known rate may go to restored viewers.
 const maxSiteRestoreShare = 0.1
 
-// beginLargeLoss keeps all free capacity for the viewers that are still to come.
-func (c *Controller) beginLargeLoss(now time.Time) {
+// extendLargeLoss begins a large loss if there is none, and then keeps all free capacity for the viewers that are
+// still to come.
+func (c *Controller) extendLargeLoss(now time.Time) {
+	if !c.loss.isLargeLoss(now) {
+		c.ledger.SetHold(ledger.Hold{
+			Reason: ledger.HoldLargeLoss, Rate: c.self.EgressRate, ExpiresAt: now.Add(arrivalHoldTime),
+			BlockedPriorities: addedViewerLoad,
+		})
+	}
 	c.loss.largeLossEndsAt = now.Add(largeLossTime)
-	c.ledger.SetHold(ledger.Hold{
-		Reason: ledger.HoldLargeLoss, Rate: c.self.EgressRate, ExpiresAt: now.Add(arrivalHoldTime),
-		BlockedPriorities: addedViewerLoad,
-	})
 }
 
 // getOwedRate returns what the displaced viewers that wait here, and the lowered ones, still need.
@@ -116,7 +119,7 @@ func (c *Controller) screenInLargeLoss(
 // drawSurvivor returns a relay at which rate fits according to the hints, or nil. The central relays share one link and
 // fill together, so a search that has failed at them returns to the margin of an edge.
 func (c *Controller) drawSurvivor(client *Client, rate float64) *peer {
-	isAlive := func(p *peer) bool { return computeTag(p.hash) != client.Previous && !c.loss.isSuspect(p) }
+	isAlive := func(p *peer) bool { return computeTag(p.hash) != client.Previous && !c.isUnusable(p) }
 	hasCapacity := func(p *peer) bool { return isAlive(p) && p.reserveFree >= rate }
 	survivor := c.cluster.resume.drawMatching(c.random, hasCapacity)
 	if survivor == nil || isCentral(survivor.Node) {

@@ -38,3 +38,8 @@ func (c *Controller) sumDomainRates() (largestRate, totalRate float64) {
 	}
 	return largestRate, totalRate
 }
+
+func (c *Controller) getReserveRate() float64 {
+	shares := &c.cluster.ownShares
+	return (shares[ledger.PriorityResume] - shares[ledger.PriorityCrowd]) * c.self.EgressRate
+}

@@ -59,7 +59,6 @@ func (c *Controller) recordDeparture(viewer *ledger.Entry) {
 	if viewer.AskedAt.IsZero() { // a move frees nothing in the cluster
 		c.forecast.released += viewer.Rate
 		c.audiences.recordSession(c.tickedAt.Sub(viewer.OpenedAt))
-		c.loss.failovers.recordDeparture(c.tickedAt)
 	}
 	c.recordRelease(viewer.Rate)
 }

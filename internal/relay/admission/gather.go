@@ -92,7 +92,7 @@ func (c *Controller) selectNextGatherTarget(n *newcomer) *peer {
 func (c *Controller) findGatherTarget(n *newcomer, isEligible func(*peer) bool) (target *peer, bestScore float64) {
 	for _, p := range c.cluster.regionEdges {
 		score := c.gatherWeights.computeScore(n.streamHash, p.Node, p.hash)
-		if score > bestScore && isEligible(p) && !c.loss.isSuspect(p) {
+		if score > bestScore && isEligible(p) && !c.isUnusable(p) {
 			target, bestScore = p, score
 		}
 	}

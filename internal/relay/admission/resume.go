@@ -9,7 +9,7 @@ import (
 )
 
 func (c *Controller) admitResumingViewer(now time.Time, request *ViewerRequest) Decision {
-	rendition := c.selectResumeRendition(now, request)
+	rendition := c.selectResumeRendition(request)
 	cost := c.getCost(request, rendition)
 	reserved, needsReservation := rendition, request.MustReserve
 	if request.Handoff == wire.HandoffRebalance {
@@ -60,23 +60,11 @@ func (c *Client) isUnserved() bool { return c.Handoff == "" || c.Handoff == wire
 
 // selectResumeRendition returns what the viewer already has, which is all that the reserve is for. A large loss lowers
 // that, and then sets request.Cost.IsLowered. One without AcceptLower gets its requested rendition if an upgrade fits.
-func (c *Controller) selectResumeRendition(now time.Time, request *ViewerRequest) int {
+func (c *Controller) selectResumeRendition(request *ViewerRequest) int {
 	current := min(request.Current, request.Requested)
-	isDisplaced := false
-	if request.Cost.Kind == ledger.KindViewer && c.hasLostRelay(&request.Client) { // for HLS, see RecordFailover
-		if !request.IsRepeated {
-			c.observeFailover(failover{at: now, previous: request.Previous, hops: request.Hops, evidence: request.Evidence})
-		}
-		isDisplaced = c.isDisplaced(now, request.Previous) || request.IsOfLargeLoss
-	}
-	if request.Cost.Kind == ledger.KindViewer && !isDisplaced {
-		if isDisplaced = c.isDisplacedByAttrition(request); isDisplaced && !c.loss.isLargeLoss(now) {
-			c.beginLargeLoss(now)
-		}
-	}
 	switch {
-	case request.AcceptLower && isDisplaced && current > 0 && !request.ReplacesSession:
-		request.Cost.IsLowered, request.IsOfLargeLoss = true, true
+	case request.AcceptLower && request.MayBeLowered && current > 0 && !request.ReplacesSession:
+		request.Cost.IsLowered = true
 		return 0
 	case request.AcceptLower, current == request.Requested, request.Unavailable.Has(request.Requested):
 		return current

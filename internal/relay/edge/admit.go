@@ -63,6 +63,9 @@ type Join struct {
 	reservation     live.Reservation // what it waits for, or has waited for
 	overflowRefusal *wire.Refusal    // set once the viewer is to go to a CDN
 
+	// verdictDeadline is set while it waits for admission.Controller.JudgeFailover.
+	verdictDeadline time.Time
+
 	query       admission.ViewerRequest
 	sessionID   uint64
 	ticket      auth.Ticket // of the request, or zero
@@ -77,7 +80,8 @@ func (j *Join) IsResume() bool { return j.query.Resume }
 
 // Decide answers a viewer's request, given its stream's status here. The zero Outcome means that the viewer may fit,
 // but that status is pending or its rendition needs a reservation. The caller then calls Decide again once the sources
-// have answered, or after timing.StatusTimeout. It waits at most once for each.
+// have answered, or after timing.StatusTimeout. It waits at most once for each. Before those, a resume may wait for
+// awaitVerdict.
 func (c *Core) Decide(join *Join, status wire.Status) Outcome {
 	var outcome Outcome
 	if join.overflowRefusal == nil {
@@ -103,6 +107,9 @@ func (c *Core) decide(join *Join, status *wire.Status) Outcome {
 		}
 		if outcome := c.screenByUpstream(join, now); outcome.Refusal != nil {
 			return outcome
+		}
+		if c.awaitVerdict(join, now) {
+			return Outcome{}
 		}
 		if status.State == wire.StatePending && !query.Resume {
 			switch c.Table.ScreenName(request.Stream) {
@@ -145,7 +152,7 @@ func (c *Core) decide(join *Join, status *wire.Status) Outcome {
 			Entry: decision.Entry, Fallbacks: c.Admission.PickFallbacks(), Resumed: query.Resume,
 		}}
 	case admission.Redirect:
-		request.IsDisplaced = query.IsOfLargeLoss // the target may get too few resumes, or none that it can judge
+		request.IsDisplaced = query.MayBeLowered // the target may get too few resumes to know the size of the loss
 		return Outcome{RedirectURL: decision.URL}
 	case admission.Queue:
 		return Outcome{Refusal: c.newQueueRefusal(join, decision, now)}
@@ -185,7 +192,6 @@ func (c *Core) authenticate(join *Join, now time.Time) error {
 			query.Displaced = ticket.Kind == auth.TicketDisplaced
 			join.sessionID, query.Previous = splitSession(ticket.Session)
 			join.ticketEpoch, join.isLowered = ticket.Epoch, ticket.Session&loweredBit != 0
-			query.Evidence, query.IsOfLargeLoss = c.classifyResume(request, now), request.IsDisplaced
 			query.ReplacesSession = join.Price == nil && c.isAttached(join.sessionID)
 			return nil
 		case ticket.Kind != auth.TicketQueue:

@@ -4,35 +4,36 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
-	"github.com/vokalo-live/vokalo/internal/timing"
-	"github.com/vokalo-live/vokalo/internal/wire"
+	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 )
 
-// These are beyond a viewer's timeout for silence, and cover the delivery of its last media and its handshake.
-const (
-	// promptResumeMargin is below the second after which a lost SYN is repeated.
-	promptResumeMargin = 900 * time.Millisecond
-	// longPathResumeMargin also covers a silent first fallback, and a long round trip.
-	longPathResumeMargin = 1500 * time.Millisecond
-)
+// awaitVerdict finds out whether a native viewer's resume may be lowered, and reports whether it must wait for that.
+// A viewer that cannot be lowered does not wait, but its relay is probed too.
+func (c *Core) awaitVerdict(join *Join, now time.Time) (mustWait bool) {
+	query := &join.query
+	if !query.Resume || join.Price != nil {
+		return false
+	}
+	verdict := c.Admission.JudgeFailover(now, &query.Client)
+	query.MayBeLowered = verdict == admission.VerdictLower || join.Request.IsDisplaced
+	if join.verdictDeadline.IsZero() {
+		join.verdictDeadline = now.Add(admission.VerdictTimeout)
+	}
+	dependsOnVerdict := query.AcceptLower && query.Current > 0 && !query.MayBeLowered && !query.ReplacesSession
+	if verdict == admission.VerdictPending && dependsOnVerdict && now.Before(join.verdictDeadline) {
+		return true
+	}
+	join.verdictDeadline = time.Time{}
+	return false
+}
 
-// classifyResume tells by a native viewer's cursor how long it has been without media. One whose relay has failed resumes
-// at once. One whose own network has failed returns later, and says nothing about its relay.
-func (c *Core) classifyResume(request *wire.WatchRequest, now time.Time) admission.FailureEvidence {
-	endedAt, isKnown := c.Table.PeekCaptureEnd(request.Stream, request.After, request.PartCount)
-	silenceTimeout := timing.ViewerSilenceTimeout
-	if request.Parts {
-		silenceTimeout = timing.PartSilenceTimeout
-	}
-	switch age := now.Sub(endedAt); {
-	case request.IsDisplaced:
-		return admission.StrongEvidence
-	case !isKnown, request.Handoff != "":
-		return admission.WeakEvidence
-	case age <= silenceTimeout+promptResumeMargin:
-		return admission.StrongEvidence
-	case age <= silenceTimeout+longPathResumeMargin:
-		return admission.WeakEvidence
-	}
-	return admission.NoEvidence
+// pollVerdict decides join again after admission.VerdictPollInterval, unless x has closed by then.
+func (e *Edge) pollVerdict(x *delivery.Exchange, join *Join, answer func(Outcome)) {
+	worker := x.GetWorker()
+	retry := &delivery.Task{Run: func(time.Time) {
+		if !x.IsClosed() {
+			e.AdmitJoin(x, join, answer)
+		}
+	}}
+	worker.SetTimer(retry, worker.Now().Add(admission.VerdictPollInterval))
 }

@@ -22,6 +22,10 @@ func (e *Edge) continueJoin(x *delivery.Exchange, join *Join, status wire.Status
 		answer(outcome)
 		return
 	}
+	if !join.verdictDeadline.IsZero() {
+		e.pollVerdict(x, join, answer)
+		return
+	}
 	stream, reservation := join.Request.Stream, join.reservation
 	wait := &upstreamWait{exchange: x, worker: x.GetWorker(), renditions: reservation.Renditions}
 	wait.done = func() { e.continueJoin(x, join, e.Table.PeekStatus(stream), answer) }

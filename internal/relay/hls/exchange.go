@@ -40,6 +40,8 @@ type exchange struct {
 	receivedAt instant
 	// isAwaitingCapacity is set by awaitPlacement.
 	isAwaitingCapacity bool
+	// isTakeover is set from takeOverPlaylists until awaitVerdict has decided.
+	isTakeover bool
 	// While there is no answer, call answer again when waitsFor is replaced or at deadline.
 	waitsFor *snapshot
 	deadline instant
@@ -99,6 +101,7 @@ func (s *Server) answer(e *exchange, now instant) (answer *response) {
 		}
 	case e.isCDN:
 		answer = s.answerCDN(e, now)
+	case s.awaitVerdict(e, now):
 	case e.kind == resourcePlaylist:
 		if answer = s.answerPlaylist(e, now); answer == nil {
 			answer = e.limitSilence(now)

@@ -10,41 +10,69 @@ import (
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
-// findLeftHolder returns the holder that e's player has just left because of an error, or nil if e is no failover.
-func (s *Server) findLeftHolder(e *exchange) *topology.Node {
+// listLeftHolders returns the holders that e's player has tried before this relay, or nil if e is no failover.
+func (s *Server) listLeftHolders(e *exchange) (holders []*topology.Node) {
 	hashes := strings.Split(e.holders, holderSeparator)
 	index := slices.Index(hashes, formatNodeHash(&s.Self))
-	if index < 0 || len(hashes) < 2 || e.session.hasListed.Load() || s.isNewcomer(e) {
+	if index < 0 || e.session.hasListed.Load() || s.isNewcomer(e) {
 		return nil
 	}
-	previous := s.getRelayIndex().nodesByHash[hashes[(index+len(hashes)-1)%len(hashes)]]
-	if previous == nil || previous.State != topology.StateActive {
-		return nil
+	leftHashes := hashes[:index]
+	if index == 0 {
+		leftHashes = hashes[1:]
 	}
-	return previous
+	for _, hash := range leftHashes {
+		holder := s.getRelayIndex().nodesByHash[hash]
+		if holder == nil || holder.State != topology.StateActive {
+			return nil
+		}
+		holders = append(holders, holder)
+	}
+	return holders
 }
 
-// tryLower gives the lowest variant to a player that accepts it and that a large loss has displaced, and reports
-// whether it did. The holder restores the session like any whose ceiling is below what it is owed.
-// It is called without Server.mutex, for a player that begins to take its playlists from this relay.
-func (s *Server) tryLower(e *exchange) bool {
-	current, previous := e.session, s.findLeftHolder(e)
-	if previous == nil {
+// judgeFailover allows a lower variant only if every holder that the player has tried has failed. A player also leaves
+// a healthy holder after an error, and may then pass one that has failed.
+func (s *Server) judgeFailover(e *exchange) admission.Verdict {
+	holders := s.listLeftHolders(e)
+	if len(holders) == 0 {
+		return admission.VerdictKeep
+	}
+	verdict := admission.VerdictLower
+	for _, holder := range holders {
+		client := admission.Client{Resume: true, Previous: admission.ComputeNodeTag(holder)}
+		verdict = min(verdict, s.Admission.JudgeFailover(s.Now(), &client))
+	}
+	return verdict
+}
+
+// awaitVerdict gives the lowest variant to a player that accepts it and that a large loss has displaced, and reports
+// whether e must wait for that decision. The holder restores the session like any whose ceiling is below what it is
+// owed. It is called without Server.mutex.
+func (s *Server) awaitVerdict(e *exchange, now instant) (mustWait bool) {
+	if !e.isTakeover {
 		return false
 	}
-	isDisplaced := s.Admission.RecordFailover(s.Now(), admission.ComputeNodeTag(previous))
-	c := current.claim
-	if !isDisplaced || !c.acceptsLower || c.requested == 0 || s.getOwedCeiling(c) < c.requested {
-		return false
+	current, c, verdict := e.session, e.session.claim, s.judgeFailover(e)
+	mayBeLowered := c.acceptsLower && c.requested > 0 && s.getOwedCeiling(c) == c.requested
+	if verdict == admission.VerdictPending && mayBeLowered && e.mayWait(now, admission.VerdictTimeout) {
+		e.deadline = min(e.deadline, now+admission.VerdictPollInterval)
+		return true
 	}
+	if e.isTakeover = false; verdict == admission.VerdictLower && mayBeLowered {
+		s.lowerSession(current)
+	}
+	return false
+}
+
+func (s *Server) lowerSession(current *session) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if current.placement.Load().isReserved || current.isRemoved.Load() { // a reservation here has survived the loss
-		return false
+		return
 	}
 	current.isLowered = true
 	s.placeSession(current, placement{Destination: playlist.Destination{Ceiling: 0}})
-	return true
 }
 
 // capacityTimeout is the interval of the load hints, and below the silence that any player takes for an error.
@@ -76,5 +104,5 @@ func (s *Server) awaitPlacement(e *exchange, now instant) (refusal *response, is
 // isUsableTarget reports whether further segments may be listed at node. A listed URI never changes, and a player whose
 // other holders have failed too would request it for ever.
 func (s *Server) isUsableTarget(node *topology.Node) bool {
-	return s.getRelayIndex().isUsable(node) && !s.Admission.IsSuspect(node)
+	return s.getRelayIndex().isUsable(node) && !s.Admission.IsDown(node.ID)
 }

@@ -101,7 +101,7 @@ func (s *Server) mayUpgrade(current *session, ceiling int) bool {
 // relay knew of the session may be from before an upgrade elsewhere.
 func (s *Server) takeOverPlaylists(e *exchange, now instant) {
 	current, ceiling := e.session, s.getOwedCeiling(e.session.claim)
-	isLowered := s.tryLower(e)
+	e.isTakeover = true
 	current.mutex.Lock()
 	current.holders, current.voucher = strings.Clone(e.holders), strings.Clone(e.voucher)
 	if ceiling > current.claim.granted || current.claim.acceptsLower && !s.isNewcomer(e) {
@@ -114,7 +114,7 @@ func (s *Server) takeOverPlaylists(e *exchange, now instant) {
 	s.removeUnlisted(current)
 	p := current.placement.Load()
 	switch {
-	case isLowered, ceiling <= p.Ceiling, current.isRemoved.Load():
+	case ceiling <= p.Ceiling, current.isRemoved.Load():
 	case p.node != nil:
 		s.placeAt(current, p.node, ceiling)
 	case p.isReserved && s.tryReprice(current, ceiling, ledger.PriorityResume, now):

@@ -44,6 +44,7 @@ type Drivers struct {
 	StartUpstream func(upstream.Options) *upstream.Router
 	StartGateway  func(forwarding.Options) *forwarding.Gateway
 	StartEngine   func(*budget.Limiter) *delivery.Engine
+	ProbePeer     admission.Prober
 }
 
 // Options configures a Relay.
@@ -89,6 +90,7 @@ func New(o Options) *Relay {
 	seeds := rand.NewPCG(o.Seed, 0)
 	r := &Relay{options: o, Limiter: budget.NewLimiter(o.Self.EgressRate * ledger.PaceShare)}
 	r.Admission = admission.NewController(o.Self, o.Settings, seeds.Uint64())
+	r.Admission.SetProber(o.ProbePeer)
 	viewerLimiter := r.Limiter
 	if o.Self.Tier == topology.TierCentral {
 		viewerLimiter = r.Limiter.NewChild()
