@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// A tick that is disturbingDelay late makes the relay unsteady. After faultDelay its clients begin to fail over.
-	disturbingDelay = 400 * time.Millisecond
+	// A tick that is DisturbingDelay late makes the relay unsteady. After faultDelay its clients begin to fail over.
+	DisturbingDelay = 400 * time.Millisecond
 	faultDelay      = 750 * time.Millisecond
 	// Disturbing delays that sum to maxStalledTime within evidenceWindow are a fault too.
 	maxStalledTime = 2 * faultDelay
@@ -42,6 +42,8 @@ type Evidence struct {
 	// Cores is what the process can count on, and NeededCores what its clients take. Both are 0 if that is unknown.
 	Cores, NeededCores float64
 	IsShortOfCPU       bool
+	// HasCollapsed says that the process can carry less than half of its load.
+	HasCollapsed bool
 	// CutLinkRate is the new estimate of the link in bytes per second if this tick has lowered it, and otherwise 0.
 	CutLinkRate float64
 	// HasLoad says that a client or another relay depends on the relay.
@@ -60,6 +62,7 @@ type Monitor struct {
 	faultAt         time.Time // also of a fault for which the relay is not blamed
 	evidence        string    // of the latest fault
 	hasLostCapacity bool      // during the present penalty
+	hasCollapsed    bool      // see MustEvacuate
 
 	peakCores, peakNeededCores float64
 	shortSince                 time.Time
@@ -88,10 +91,11 @@ func (m *Monitor) Observe(now time.Time, evidence *Evidence) (isNewFault bool) {
 	if m.hintAge += m.interval; m.hintAge >= hintTimeout {
 		m.hint.FailoverCount, m.hint.IsFaultShared = 0, false
 	}
-	if delay > disturbingDelay || evidence.IsShortOfCPU {
+	if delay > DisturbingDelay || evidence.IsShortOfCPU {
 		m.score.RecordDisturbance(now)
 	}
 	hasSupplyFallen := m.observeSupply(now, evidence)
+	m.hasCollapsed = m.hasCollapsed && m.score.GetFactor(now) < DemotionFactor || hasSupplyFallen && evidence.HasCollapsed
 	recent := m.addSample(evidence, delay)
 	// Clients that lose their own network arrive at every relay as fast as they leave it.
 	failoverCount := min(m.hint.FailoverCount, recent.departureCount) - recent.arrivalCount
@@ -101,7 +105,7 @@ func (m *Monitor) Observe(now time.Time, evidence *Evidence) (isNewFault bool) {
 	switch {
 	case delay > faultDelay:
 		description = fmt.Sprintf("it did not run for %.1f s", delay.Seconds())
-	case delay > disturbingDelay && recent.stalledTime > maxStalledTime:
+	case delay > DisturbingDelay && recent.stalledTime > maxStalledTime:
 		description = fmt.Sprintf("it did not run for %.1f s in several short stalls", recent.stalledTime.Seconds())
 	case hasSupplyFallen:
 		description = fmt.Sprintf("its CPU supply fell to %.2g cores, and its clients needed %.2g",
@@ -148,7 +152,7 @@ func (m *Monitor) addSample(evidence *Evidence, delay time.Duration) (total samp
 	latest := sample{
 		clientCount: evidence.ClientCount, departureCount: evidence.DepartureCount, arrivalCount: evidence.ArrivalCount,
 	}
-	if delay > disturbingDelay && delay <= faultDelay {
+	if delay > DisturbingDelay && delay <= faultDelay {
 		latest.stalledTime = delay
 	}
 	m.samples = append(m.samples, latest)
@@ -181,12 +185,12 @@ func (m *Monitor) SetHint(hint *topology.HealthHint, isListed bool) {
 
 // IsSteady is Score.IsSteady. A pause counts before the Observe that follows it.
 func (m *Monitor) IsSteady(now time.Time) bool {
-	return m.getTickDelay(now) <= disturbingDelay && m.score.IsSteady(now)
+	return m.getTickDelay(now) <= DisturbingDelay && m.score.IsSteady(now)
 }
 
 // IsBetweenPauses reports whether the relay has a penalty for pauses alone, and has caught up since the latest.
 func (m *Monitor) IsBetweenPauses(now time.Time) bool {
-	hasCaughtUp := m.getTickDelay(now) <= disturbingDelay && now.Sub(m.score.GetDisturbanceTime()) >= catchUpTime
+	hasCaughtUp := m.getTickDelay(now) <= DisturbingDelay && now.Sub(m.score.GetDisturbanceTime()) >= catchUpTime
 	return m.score.IsPenalized(now) && m.MayExceedFactor() && hasCaughtUp
 }
 
@@ -196,14 +200,33 @@ func (m *Monitor) GetFactor() float64 {
 	if m.hintAge >= hintTimeout && !m.isConfirmed {
 		relief = max(relief, blindRelief) // every other relay may have the same fault
 	}
-	return applyRelief(m.score.GetFactor(m.observedAt), relief)
+	return applyRelief(m.getOwnFactor(), relief)
 }
+
+// getOwnFactor is GetFactor before the directory's bounds. After a collapse the slow start begins at DemotionFactor.
+func (m *Monitor) getOwnFactor() float64 {
+	factor := m.score.GetFactor(m.observedAt)
+	if m.hasCollapsed && factor < DemotionFactor {
+		return 0
+	}
+	return factor
+}
+
+// MustEvacuate reports whether the relay alone has collapsed for lack of CPU. Even a few viewers would miss segments
+// at its relapse, since its links then take most of what is left.
+func (m *Monitor) MustEvacuate() bool { return m.hasCollapsed && m.GetFactor() == 0 }
 
 func applyRelief(factor, relief float64) float64 { return 1 - (1-factor)*(1-relief) }
 
 // MayExceedFactor reports whether clients that have lost their relay may use the capacity that the penalty withholds.
 // After the next pause they would only move again, but the next fall of the CPU or the link would make all of them late.
 func (m *Monitor) MayExceedFactor() bool { return !m.hasLostCapacity }
+
+// IsFaultShared reports whether most relays of the tier have a fault, by the latest hint.
+func (m *Monitor) IsFaultShared() bool { return m.hint.IsFaultShared }
+
+// HasRecentFault reports whether the relay's level is above 0, as it is until a minute or more after its penalty.
+func (m *Monitor) HasRecentFault() bool { return m.score.GetLevel(m.observedAt) > 0 }
 
 // HasRelapsed reports whether the relay has a penalty for more than a single fault.
 func (m *Monitor) HasRelapsed() bool {
@@ -213,7 +236,7 @@ func (m *Monitor) HasRelapsed() bool {
 // GetReport returns the relay's part of its heartbeat without WithheldRate, or nil if it has had no recent fault.
 func (m *Monitor) GetReport() *topology.HealthReport {
 	now := m.observedAt
-	report := topology.HealthReport{Factor: m.score.GetFactor(now), Level: m.score.GetLevel(now)}
+	report := topology.HealthReport{Factor: m.getOwnFactor(), Level: m.score.GetLevel(now)}
 	report.HasRecentFault = !m.faultAt.IsZero() && now.Sub(m.faultAt) < sharedFaultWindow
 	if report.Level == 0 && !report.HasRecentFault {
 		return nil

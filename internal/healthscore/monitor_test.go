@@ -212,3 +212,30 @@ func TestOldFailoversBlameNobodyWhileTheDirectoryIsDown(t *testing.T) {
 	tier.run(time.Second)
 	r.requireFactor(t, 1, "")
 }
+
+func TestCollapsedRelayStaysEmptyWhileItIsDemoted(t *testing.T) {
+	tier := newTestTier(10)
+	collapsed, reduced := tier.relays[0], tier.relays[1]
+	collapsed.evidence.Cores, collapsed.evidence.HasCollapsed, reduced.evidence.Cores = 0.2, true, 0.4
+	tier.run(tickInterval)
+	collapsed.evidence.Cores, collapsed.evidence.HasCollapsed, reduced.evidence.Cores = 1, false, 1
+	tier.run(BasePenalty * 3 / 4)
+	if !collapsed.MustEvacuate() || collapsed.GetReport().Factor > 0 || reduced.MustEvacuate() || reduced.GetFactor() == 0 {
+		t.Errorf("factors = %v and %v, expected 0 only after the collapse", collapsed.GetFactor(), reduced.GetFactor())
+	}
+	if tier.run(BasePenalty / 4); collapsed.MustEvacuate() || collapsed.GetFactor() != 1 {
+		t.Errorf("factor = %v after the penalty, expected 1", collapsed.GetFactor())
+	}
+}
+
+func TestCollapseOfAWholeTierEvacuatesNobody(t *testing.T) {
+	tier := newTestTier(10)
+	for _, r := range tier.relays {
+		r.evidence.Cores, r.evidence.HasCollapsed = 0.2, true
+	}
+	for range 20 {
+		if tier.run(tickInterval); tier.relays[0].MustEvacuate() {
+			t.Fatal("a relay evacuates, although all others have the same fault")
+		}
+	}
+}

@@ -30,3 +30,17 @@ func TestSecondStallIsNoticedSoonerOnce(t *testing.T) {
 	h.advanceBy(wire.SilenceTimeout - 1)
 	h.expectOpen("http://h")
 }
+
+func TestDeclinedOverloadHandoffDoesNotPostponeTheSilenceTimeout(t *testing.T) {
+	for reason, expected := range map[wire.HandoffReason]string{
+		wire.HandoffOverload: "http://f", wire.HandoffRebalance: "http://a",
+	} {
+		h := startPlaying(t)
+		h.send("http://a", encodeSegment(8, 100))
+		h.advanceBy(timing.ViewerHeartbeatInterval)
+		h.send("http://a", wire.Heartbeat{}.AppendFrame(nil), wire.Handoff{URL: "http://b", Reason: reason}.AppendFrame(nil))
+		h.refuse(h.findConnection("http://b"), wire.Refusal{Code: wire.CodeUnavailable})
+		h.advanceBy(wire.SilenceTimeout - timing.ViewerHeartbeatInterval)
+		h.expectOpen(expected)
+	}
+}

@@ -63,6 +63,8 @@ type Machine struct {
 	// attempt of a handoff.
 	active     *Connection
 	lastByteAt time.Duration
+	// lastMediaAt is that of the latest byte of media, or of the accept.
+	lastMediaAt time.Duration
 	// unread holds the bytes that followed a handoff record.
 	unread    []byte
 	handoffAt time.Duration

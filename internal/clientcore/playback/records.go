@@ -43,7 +43,7 @@ func (m *Machine) handlePiece(now time.Duration, connection *Connection, next pi
 	}
 	switch next.recordType {
 	case wire.TypeSegment, wire.TypePart:
-		m.isCatchingUp, m.hasCaughtUp = false, true
+		m.isCatchingUp, m.hasCaughtUp, m.lastMediaAt = false, true, now
 		if err := m.handleMedia(&connection.parser, next); err != nil {
 			return err
 		}
@@ -94,6 +94,7 @@ func (m *Machine) handleSession(now time.Duration, connection *Connection, body 
 	m.race, m.lastByteAt, m.keptRelay, connection.Target = race.Race[*Connection]{}, now, "", ""
 	m.pauseGuard.RecordInput()
 	m.lag.recordAccept(now)
+	m.lastMediaAt = now
 	m.isCatchingUp, m.hasCaughtUp = session.CatchUp && m.hasCaughtUp, false
 	m.hedges.count, m.declineCount = maxHedgeCount, 0
 	return nil
@@ -107,6 +108,9 @@ func (m *Machine) followHandoff(now time.Duration, body []byte) error {
 	if !race.IsAllowedURL(handoff.URL, m.config.Entries[0]) {
 		m.observer.OnHandoffDeclined()
 		return nil
+	}
+	if handoff.Reason == wire.HandoffOverload { // that relay's other records do not show that it can still deliver
+		m.lastByteAt = m.lastMediaAt
 	}
 	m.startHandoff(now, handoff)
 	return nil

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 )
@@ -47,6 +48,26 @@ func TestEveryGroupKeepsAHolderWithoutAPenalty(t *testing.T) {
 	for group, holders := range input.Groups {
 		if max(holders[0], holders[1]) < "r2" {
 			t.Fatalf("group %d has the holders %q, which both have a penalty", group, holders)
+		}
+	}
+}
+
+func TestHotGroupAvoidsARelayWhosePenaltyHasEnded(t *testing.T) {
+	input := makeInput(Central, 100, 100, 100, 100)
+	planUntilStable(t, input)
+	input.Relays[0].IsPenalized, input.Relays[0].FaultLevel, input.MayEvict = true, 2, true
+	planUntilStable(t, input)
+	const hotGroupCount = 32
+	for group := range hotGroupCount {
+		input.HotStreams = append(input.HotStreams, HotStream{Name: fmt.Sprint("star-", group), Group: group})
+	}
+	input.Relays[0].IsPenalized = false
+	if count := planUntilStable(t, input)["r0"]; count < 120 {
+		t.Errorf("the relay has %d slots after its penalty, expected about 128", count)
+	}
+	for group, holders := range input.Groups[:hotGroupCount] {
+		if slices.Contains(holders[:], "r0") {
+			t.Errorf("hot group %d has the holders %q, expected none with a recent fault", group, holders)
 		}
 	}
 }

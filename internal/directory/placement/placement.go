@@ -181,6 +181,7 @@ func (p *planner) findSuccessor(group, index int) (best string) {
 		order := cmp.Or(
 			comparePenalties(p.relays[a], p.relays[b]),
 			cmp.Compare(p.countInDomain(a, partner), p.countInDomain(b, partner)),
+			cmp.Compare(p.countHotFaults(a, group), p.countHotFaults(b, group)),
 			cmp.Compare(p.excess[a], p.excess[b]),
 		)
 		if order != 0 {
@@ -239,7 +240,8 @@ func (p *planner) rebalanceSlot(group, index int) {
 	}
 	successor := p.findSuccessor(group, index)
 	keepsSpread := p.countInDomain(successor, partner) <= p.countInDomain(holder, partner)
-	isImprovement := keepsSpread && !p.relays[successor].IsPenalized && p.excess[holder]-p.excess[successor] > 1.001
+	isAsSteady := !p.relays[successor].IsPenalized && p.countHotFaults(successor, group) <= p.countHotFaults(holder, group)
+	isImprovement := keepsSpread && isAsSteady && p.excess[holder]-p.excess[successor] > 1.001
 	if successor != "" && (!inPool || isImprovement) {
 		*limit--
 		p.moveSlot(group, index, successor)

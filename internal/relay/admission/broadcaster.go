@@ -22,6 +22,8 @@ func (c *Controller) AdmitBroadcaster(now time.Time, client Client, rate float64
 	var fits, isBelowLimit bool
 	arrivedAt := now.Add(-client.Waited)
 	switch {
+	case client.Resume && c.declinesSeller(&client):
+		return Decision{Action: Decline, RetryAfter: declineRetryAfter}
 	case client.Resume:
 		if !c.acceptsResume(now, client) || !c.fits(c.getResumePriority(client, ledger.KindSeller), added) {
 			return c.refuseResume(now, client, size)

@@ -73,6 +73,7 @@ type cluster struct {
 	fallbackURLs map[string]bool // of the pool fallbacks
 	regionEdges  []*peer
 	silentIDs    []string
+	hotStreams   map[string][]topology.Slot // of the view
 	penalized    []*peer
 	withheld     pool // by topology.Penalty.WithheldRate
 
@@ -110,6 +111,7 @@ func (c *Controller) SetView(view *topology.View) {
 	k := &c.cluster
 	c.observeView(view)
 	k.removeChangedPeers(view)
+	k.hotStreams = view.HotStreams
 	var links ledger.Links
 	for _, node := range view.Nodes {
 		if node.Role != topology.RoleRelay || !node.IsUsable() {

@@ -76,3 +76,13 @@ func TestPausedRelayTakesResumesButNewcomersOnlyByASlowStart(t *testing.T) {
 		t.Errorf("the capacity after the penalty is %v, expected %v", capacity, limit)
 	}
 }
+
+func TestHeartbeatsEndWithAnOverdueTickUnlessNoOtherRelayHasCapacity(t *testing.T) {
+	for relayCount, isExpected := range map[int]bool{1: true, 3: false} {
+		c := newTestCluster(relayCount, 1)
+		relay, overdueAt := c.relays["edge-0"], c.now.Add(TickInterval+healthscore.DisturbingDelay)
+		if !relay.MaySendHeartbeats(overdueAt.Add(-1)) || relay.MaySendHeartbeats(overdueAt) != isExpected {
+			t.Errorf("with %d relays, expected heartbeats until the tick is overdue, and then %v", relayCount, isExpected)
+		}
+	}
+}

@@ -69,7 +69,12 @@ func (c *Controller) GetOverload() float64 {
 }
 
 func (c *Controller) getOverload() float64 {
-	if isAdmissionDisabled || c.ledger.GetFree(ledger.PriorityLastResort) >= 0 {
+	switch {
+	case isAdmissionDisabled:
+		return 0
+	case c.health.monitor.MustEvacuate():
+		return c.ledger.GetTotal(ledger.KindViewer, ledger.KindHLS, ledger.KindSeller).Rate
+	case c.ledger.GetFree(ledger.PriorityLastResort) >= 0:
 		return 0
 	}
 	excess := c.ledger.GetExcess()
@@ -108,6 +113,7 @@ func (c *Controller) PlanMoves(now time.Time, isDraining bool) (moves []Move) {
 		sellers = viewers
 	case c.accepting && !isOverloaded:
 		viewers, sellers = c.getViewerSurplus(), c.getSellerSurplus()
+		moves = c.appendHotSellerMoves(moves, now)
 	}
 	c.subtractLeaving(&viewers, func(entry *ledger.Entry) bool { return entry.Kind != ledger.KindSeller })
 	c.subtractLeaving(&sellers, func(entry *ledger.Entry) bool { return entry.Kind == ledger.KindSeller })
@@ -138,14 +144,18 @@ func (c *Controller) appendMoves(moves []Move, now time.Time, entries iter.Seq[*
 		if target == nil {
 			break
 		}
-		c.ledger.RecordHandoff(now, entry)
-		c.leaving = append(c.leaving, entry)
-		moves = append(moves, Move{entry.Session, wire.Handoff{URL: target.GetResumeURL(), Reason: d.reason}})
+		moves = append(moves, c.beginMove(now, entry, target, d.reason))
 		if d.rate -= rate; d.rate <= 0 {
 			break
 		}
 	}
 	return moves
+}
+
+func (c *Controller) beginMove(now time.Time, entry *ledger.Entry, target *peer, reason wire.HandoffReason) Move {
+	c.ledger.RecordHandoff(now, entry)
+	c.leaving = append(c.leaving, entry)
+	return Move{entry.Session, wire.Handoff{URL: target.GetResumeURL(), Reason: reason}}
 }
 
 // getViewerSurplus returns the viewers that should move if there is capacity elsewhere: to refill the reserve, to be

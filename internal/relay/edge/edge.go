@@ -21,7 +21,9 @@ func New(options Options, engine *delivery.Engine, now func() time.Time, seed ui
 	e := &Edge{Core: NewCore(options, now, seed)}
 	e.partitions = nil
 	for _, worker := range engine.Workers {
-		e.workers = append(e.workers, fanout.NewWorker(options.Table, worker))
+		viewers := fanout.NewWorker(options.Table, worker)
+		viewers.MaySendHeartbeats = options.Admission.MaySendHeartbeats
+		e.workers = append(e.workers, viewers)
 		e.partitions = append(e.partitions, newPartition())
 	}
 	e.runOnPartitions = func(call func(*partition)) { e.runOnWorkers(func(index int) { call(e.partitions[index]) }) }

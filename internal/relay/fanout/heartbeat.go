@@ -39,6 +39,9 @@ func (v *Viewer) getHeartbeatInterval() time.Duration {
 // sendHeartbeats writes to the silent viewers that cannot wait for another wake-up. A segment that is slightly late
 // thus saves a packet and its acknowledgement.
 func (w *Worker) sendHeartbeats(now time.Time) {
+	if w.MaySendHeartbeats != nil && !w.MaySendHeartbeats(now) {
+		return
+	}
 	w.silent = slices.DeleteFunc(w.silent, func(v *Viewer) (isDone bool) {
 		dueAt := v.wroteAt.Add(v.getHeartbeatInterval() - budget.WakeInterval)
 		if v.exchange.IsBlocked() || v.exchange.HasBacklog() || dueAt.Sub(now) > delivery.SweepInterval {

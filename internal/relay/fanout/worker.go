@@ -16,6 +16,9 @@ import (
 // Worker is the viewers of one delivery.Worker, whose lock its own methods need.
 type Worker struct {
 	*delivery.Worker
+	// MaySendHeartbeats, if set, is asked before each batch of heartbeats.
+	MaySendHeartbeats func(now time.Time) bool
+
 	table *live.Table
 
 	viewers []*Viewer

@@ -54,11 +54,14 @@ func (l *Ledger) GetFree(priority Priority) float64 {
 // GetExcess returns the rate that must leave an overloaded relay. One whose process can carry less than half of its
 // load has failed, and keeps nobody: the rest would wait behind its backlog, and its streams cost as much as before.
 func (l *Ledger) GetExcess() float64 {
-	excess, reserved := -l.GetFree(PriorityDrain), l.GetReserved()
-	if excess > reserved/2 && l.resources.IsShort(l.getLoad()) {
-		return reserved
+	if l.hasCollapsed() {
+		return l.GetReserved()
 	}
-	return excess
+	return -l.GetFree(PriorityDrain)
+}
+
+func (l *Ledger) hasCollapsed() bool {
+	return -l.GetFree(PriorityDrain) > l.GetReserved()/2 && l.resources.IsShort(l.getLoad())
 }
 
 // GetFreeCores returns the Cost.Cores that can be added while the other entries stay below the limit of priority.

@@ -30,7 +30,7 @@ func (l *Ledger) scaleHeadroom(priority Priority, count, rate float64) float64 {
 func (l *Ledger) GetHealthEvidence() healthscore.Evidence {
 	evidence := healthscore.Evidence{
 		Cores: l.resources.GetCores(), NeededCores: l.resources.GetNeededCores(l.getLoad()),
-		IsShortOfCPU: l.isShortOfCPU, HasLoad: l.GetReserved() > 0,
+		IsShortOfCPU: l.isShortOfCPU, HasCollapsed: l.hasCollapsed(), HasLoad: l.GetReserved() > 0,
 		ClientCount: l.GetTotal(KindViewer, KindHLS, KindSeller).Count,
 	}
 	if l.link.cutAt.Equal(l.observedAt) {
@@ -38,3 +38,6 @@ func (l *Ledger) GetHealthEvidence() healthscore.Evidence {
 	}
 	return evidence
 }
+
+// GetStream returns the name of the stream for which e was opened.
+func (e *Entry) GetStream() string { return e.stream.name }

@@ -5,18 +5,46 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/link"
+	"github.com/vokalo-live/vokalo/internal/timing"
+	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 // A parent is used again when maxRemainingShare of its penalty is left. After a first fault that is failbackDelay.
 const maxRemainingShare = 0.5
 
-// blameLateParents records a fault of each parent that is late, unless this relay's own link could be the cause.
-func (r *Router) blameLateParents(now time.Time) {
-	if r.recovery.isUnsteady || r.wasTickLate {
-		return
+// detectStalledParents tells a parent that has stopped from one whose packets a full link drops. Every source in the
+// site is behind the same shared links, so one whose heartbeats have met no queue meanwhile rules the latter out.
+func (r *Router) detectStalledParents(now time.Time) {
+	var clearTime time.Duration
+	for _, source := range r.sources {
+		transitDelay := source.peer.Staleness - source.peer.Silence
+		isPunctual := source.peer.HasHeartbeat && source.peer.Silence < punctualLag && transitDelay < minSlowdown
+		if !isPunctual || r.wasTickLate || source.queuedAt.IsZero() {
+			source.queuedAt = now
+		}
+		if source.isOrigin() || source.Node.Tier == topology.TierCentral {
+			clearTime = max(clearTime, now.Sub(source.queuedAt))
+		}
 	}
 	for _, source := range r.sources {
-		if !source.isOrigin() && source.lag >= link.StalenessLimit {
+		isSilent := !source.isOrigin() && source.peer.Silence >= link.StalenessLimit
+		if isSilent && (clearTime >= source.peer.Silence || source.isStalled(now)) {
+			source.stalledAt = now
+		}
+	}
+}
+
+// isStalled reports whether s has stopped by a fault of its own, or may still be sending the backlog of one.
+func (s *Source) isStalled(now time.Time) bool {
+	return s.isDemoted || now.Sub(s.stalledAt) < timing.SteadyTime
+}
+
+// blameLateParents records a fault of each parent that is late, unless this relay's own link could be the cause.
+func (r *Router) blameLateParents(now time.Time) {
+	isLinkSteady := !r.recovery.isUnsteady && !r.wasTickLate
+	for _, source := range r.sources {
+		isLate := !source.isOrigin() && source.lag >= link.StalenessLimit
+		if isLate && isLinkSteady || source.stalledAt.Equal(now) {
 			source.score.RecordFault(now)
 		}
 	}
@@ -35,15 +63,15 @@ func (r *Router) SetDemotedIDs(ids map[string]bool) {
 	})
 }
 
-// removeDemoted leaves a minority of parents with isDemoted out of sources. Their backlog after each stall would look
-// like a queue on the shared link, and keep routes at the next parent that stalls. This relay's own score of a parent
-// is no such evidence, since its own full link can silence one connection.
-func removeDemoted(sources []*Source) []*Source {
-	isDemoted := func(source *Source) bool { return source.isDemoted }
-	if !slices.ContainsFunc(sources, isDemoted) {
+// removeStalled leaves a minority of stalled parents out of sources. Their backlog after each stall would look like a
+// queue on the shared link, and keep routes at the next parent that stalls. This relay's own score of a parent is no
+// such evidence, since its own full link can silence one connection.
+func removeStalled(sources []*Source, now time.Time) []*Source {
+	isStalled := func(source *Source) bool { return source.isStalled(now) }
+	if !slices.ContainsFunc(sources, isStalled) {
 		return sources
 	}
-	others := slices.DeleteFunc(slices.Clone(sources), isDemoted)
+	others := slices.DeleteFunc(slices.Clone(sources), isStalled)
 	if 2*len(others) <= len(sources) || len(others) <= minQueueingCount {
 		return sources
 	}
@@ -58,10 +86,10 @@ func deferPenalizedCandidates(current *route, candidates []target, now time.Time
 	slices.SortStableFunc(candidates, func(a, b target) int { return getRank(a) - getRank(b) })
 }
 
-// hasOnlyStalledPaths reports whether r has no path, other than at demoted parents that are silent again. No congestion
+// hasOnlyStalledPaths reports whether r has no path, other than at stalled parents that are silent. No congestion
 // explains that, so the route may leave them whatever the budget for recovery has left.
-func (r *route) hasOnlyStalledPaths() bool {
-	return !slices.ContainsFunc(r.paths, func(p *path) bool { return p.source.isHeard() || !p.source.isDemoted })
+func (r *route) hasOnlyStalledPaths(now time.Time) bool {
+	return !slices.ContainsFunc(r.paths, func(p *path) bool { return p.source.isHeard() || !p.source.isStalled(now) })
 }
 
 // isSecondFeedDispensable reports whether both feeds are at healthy parents, while more of the others have a penalty than

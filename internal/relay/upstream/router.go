@@ -203,7 +203,8 @@ func (r *Router) updateSources(now time.Time) (isHealthChanged bool) {
 			r.removeSource(source)
 		}
 	}
-	r.recovery.update(removeDemoted(r.listJudgedSources()), r.receivedSize.Swap(0), now)
+	r.detectStalledParents(now)
+	r.recovery.update(removeStalled(r.listJudgedSources(), now), r.receivedSize.Swap(0), now)
 	r.bursts.update(r.recovery.isSlowed)
 	r.blameLateParents(now)
 	return isHealthChanged

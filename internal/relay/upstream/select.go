@@ -149,7 +149,7 @@ func (r *Router) mayUse(current *route, candidate *Source, now time.Time) bool {
 		return true
 	case candidate.isOrigin() && !candidate.isSteady(now):
 		return false
-	case !candidate.isOrigin() && current.hasOnlyStalledPaths():
+	case !candidate.isOrigin() && current.hasOnlyStalledPaths(now):
 		return true
 	}
 	for _, p := range current.paths {

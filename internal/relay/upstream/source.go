@@ -46,6 +46,8 @@ type Source struct {
 	unreachableShards uint64 // a healthy parent's Router.GetUnreachableShards
 
 	isDemoted bool // see Router.SetDemotedIDs
+	// queuedAt is the latest time at which a heartbeat was overdue or had met a queue. For stalledAt, see isStalled.
+	queuedAt, stalledAt time.Time
 	// score is disturbed while the source is late or disconnected, and has a fault if the other parents are not.
 	score     healthscore.Score
 	healthyAt time.Time // the latest at which it was healthy or new
