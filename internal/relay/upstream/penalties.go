@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/healthscore"
 	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/topology"
@@ -28,7 +29,8 @@ func (r *Router) detectStalledParents(now time.Time) {
 	}
 	for _, source := range r.sources {
 		isSilent := !source.isOrigin() && source.peer.Silence >= link.StalenessLimit
-		if isSilent && (clearTime >= source.peer.Silence || source.isStalled(now)) {
+		wasPathClear := clearTime >= max(source.peer.Silence-punctualLag, link.StalenessLimit)
+		if isSilent && (wasPathClear || source.isStalled(now)) {
 			source.stalledAt = now
 		}
 	}
@@ -100,4 +102,17 @@ func (r *Router) isSecondFeedDispensable(first, second *Source, now time.Time) b
 		penalizedCount += countIf(source.isPenalized(now) && source.isHeard())
 	}
 	return penalizedCount > 1 && !first.isPenalized(now) && !second.isPenalized(now)
+}
+
+// awaitsViewers reports whether current is of a hot stream, at a relay that has lately paused. The viewers that it has
+// lost are in the reserves, so those of the next failure come here, and have no time to wait for a subscription.
+func (r *Router) awaitsViewers(current *route, now time.Time) bool {
+	hasPaused := r.isPaused(now) || now.Sub(r.pausedAt) < healthscore.BasePenalty
+	isHot := r.view != nil && len(r.view.HotStreams[current.stream.Name]) > 0
+	return hasPaused && isHot && r.self.Tier != topology.TierCentral && !r.recovery.isSiteLimited
+}
+
+// isPaused reports whether the next tick is so overdue that the viewers are about to fail over.
+func (r *Router) isPaused(now time.Time) bool {
+	return !r.tickedAt.IsZero() && now.Sub(r.tickedAt) > timing.RecordSilenceTimeout
 }

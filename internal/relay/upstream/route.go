@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/budget"
+	"github.com/vokalo-live/vokalo/internal/healthscore"
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/timing"
@@ -151,6 +152,9 @@ func (r *Router) getLinger(current *route, now time.Time) (linger live.Linger) {
 	linger.Status = timing.SubscriptionLinger
 	if r.self.Tier == topology.TierCentral {
 		linger.Rendition = timing.SubscriptionLinger
+	}
+	if r.awaitsViewers(current, now) {
+		linger.Status, linger.Rendition = healthscore.BasePenalty, healthscore.BasePenalty
 	}
 	return linger
 }

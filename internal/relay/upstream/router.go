@@ -75,6 +75,7 @@ type Router struct {
 	lastPathID      uint64
 	tickedAt        time.Time
 	wasTickLate     bool
+	pausedAt        time.Time // of the latest tick that followed a pause of this relay
 
 	recovery         recovery
 	bursts           burstMeter
@@ -155,6 +156,9 @@ func (r *Router) Tick(now time.Time) {
 	r.ProcessEvents(now)
 	// After a delay of its own, the relay cannot tell a late peer from heartbeats that it has yet to read.
 	r.wasTickLate = now.Sub(r.tickedAt) > 3*timing.RouteTickInterval && !r.wasTickLate
+	if r.isPaused(now) {
+		r.pausedAt = now
+	}
 	r.tickedAt = now
 	isHealthChanged := r.updateSources(now)
 	if now.Sub(r.rankedAt) >= rankInterval {
