@@ -33,7 +33,7 @@ func TestSilentParentIsStalledOnlyIfAnotherSourceMetNoQueue(t *testing.T) {
 		isStalled  bool
 	}{
 		"clear path":               {queuedTick: 5, tier: topology.TierCentral, isStalled: true},
-		"queue during the silence": {queuedTick: 12, tier: topology.TierCentral},
+		"queue during the silence": {queuedTick: 15, tier: topology.TierCentral},
 		"witness outside the site": {queuedTick: 5, tier: topology.TierCloud},
 	} {
 		parent, witness := &Source{Node: newParent(0)}, &Source{Node: newParent(1)}
