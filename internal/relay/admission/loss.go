@@ -130,7 +130,7 @@ func (c *Controller) JudgeFailover(now time.Time, client *Client) Verdict {
 	if client.Handoff == wire.HandoffOverload {
 		return c.judgeAttrition(now, client, nil)
 	}
-	if !c.hasLostRelay(client) {
+	if !c.hasLostRelay(client) || client.Handoff == wire.HandoffUpstreamLost && !c.isMainStream(client.Stream) {
 		return VerdictKeep
 	}
 	verdict := VerdictKeep
@@ -138,6 +138,13 @@ func (c *Controller) JudgeFailover(now time.Time, client *Client) Verdict {
 		verdict = max(verdict, c.judgeLoss(now, client, left), c.judgeAttrition(now, client, left))
 	}
 	return verdict
+}
+
+// isMainStream reports whether stream has dominantShare of this relay's viewers. A relay that has lost only the upstream
+// of a smaller one is not cut off: a short link sheds those first.
+func (c *Controller) isMainStream(stream string) bool {
+	viewerCount := c.ledger.GetTotal(ledger.KindViewer, ledger.KindHLS).Count
+	return float64(c.ledger.CountStreamViewers(stream)) > dominantShare*float64(viewerCount)
 }
 
 // probeLeftRelays returns the probe of the relay that client has left, or several if those relays share its tag.
@@ -230,9 +237,10 @@ func (c *Controller) holdsShareOf(lostRate float64) bool {
 	return lostRate <= usableCapacityShare*freeShare*c.loss.outsideRate
 }
 
-// findCutOffDomain returns the failure domain of the relays that hand viewers off for a lost upstream, or "" if they
-// are in several. Their upstream has then failed, and not they.
+// findCutOffDomain returns the failure domain of the relays that hand viewers off for a lost upstream, or "" if there
+// is only one, or if they are in several domains. Their upstream has then failed, and not they.
 func (c *Controller) findCutOffDomain(now time.Time) (domain string) {
+	cutOffCount := 0
 	for _, p := range c.probes.probes {
 		if now.Sub(p.cutOffAt) >= cutOffTime {
 			continue
@@ -241,6 +249,10 @@ func (c *Controller) findCutOffDomain(now time.Time) (domain string) {
 			return ""
 		}
 		domain = p.peer.GetFailureDomain()
+		cutOffCount++
+	}
+	if cutOffCount < 2 {
+		return ""
 	}
 	return domain
 }

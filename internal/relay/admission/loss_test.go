@@ -264,6 +264,17 @@ func TestHandoffsForALostUpstreamLowerOnlyIfOneRegionSendsThem(t *testing.T) {
 	}
 }
 
+func TestHandoffsOfASmallStreamLowerNobody(t *testing.T) {
+	c := newLossCluster(1, 1)
+	for index := range 30 {
+		request := c.newResume(index % lossRegionSize)
+		request.Stream, request.Handoff = "tail", wire.HandoffUpstreamLost
+		if c.admit(request); request.MayBeLowered {
+			t.Fatalf("viewer %d may be lowered, although its relay has lost only a small stream", index)
+		}
+	}
+}
+
 func TestDisplacedViewerIsNotRedirectedToARelayThatIsDown(t *testing.T) {
 	c := newLostRegion(1)
 	c.countLowered(200, lossRegionSize)

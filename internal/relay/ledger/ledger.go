@@ -328,6 +328,14 @@ func (l *Ledger) CountViewers() map[string]int {
 	return counts
 }
 
+// CountStreamViewers returns the number of viewers of stream.
+func (l *Ledger) CountStreamViewers(stream string) int {
+	if owner := l.streams[stream]; owner != nil {
+		return owner.countViewers()
+	}
+	return 0
+}
+
 // ListViewers yields the viewers in the order in which to move them. Native ones come first: they stay if their target
 // declines, and leave no playlist behind. Then the largest audience does, since a target already carries its stream,
 // and within it the viewer that was admitted or asked longest ago.
