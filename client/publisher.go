@@ -43,7 +43,8 @@ type Publisher struct {
 	ladderResult   chan error    // of the PrepareLadder that waits, or nil
 	isClosing      bool          // Write fails
 	isDone         bool
-	abandonedCount int // segments lost since OpenPublisher
+	abandonedCount int    // segments lost since OpenPublisher
+	uplinkBitrate  uint64 // of the latest PublisherUplinkChanged
 	cues           cueWriter
 }
 
@@ -89,7 +90,7 @@ func newPublisher(ctx context.Context, options PublisherOptions) (*Publisher, pu
 	return p, publishing.Config{
 		Entries: options.Entries, Discovered: p.discoverer.getDiscovered, Seed: rand.Uint64(),
 		ResendBuffer: options.ResendBuffer, AckTimeout: options.AckTimeout, HasInputEnded: options.HasInputEnded,
-		StoresAfterTakeover: options.StoresAfterTakeover,
+		StoresAfterTakeover: options.StoresAfterTakeover, IgnoresUplink: options.IgnoreUplink,
 		Request: wire.IngestRequest{
 			Stream: options.Stream, Token: options.Token, Pinned: options.Pinned, PreviousGrant: options.PreviousGrant,
 			Ladder:    wire.LadderTerms{AcceptLower: options.AcceptLower, Continues: options.Continues},
@@ -135,6 +136,7 @@ func (p *Publisher) callMachine(call func(now time.Duration)) {
 	var effects []func()
 	p.callQuietly(func(now time.Duration) {
 		call(now)
+		publisherObserver{p}.reportUplink()
 		if !p.isDone && p.machine.IsDone() {
 			p.isDone = true
 			if p.timer != nil {
@@ -164,7 +166,8 @@ func (p *Publisher) stopLocked(err error) {
 	}
 }
 
-// Epoch returns the high half of the next chunk's Sequence. It changes only at SwitchLadder, and at an upgrade.
+// Epoch returns the high half of the next chunk's Sequence. It changes only at SwitchLadder, and when renditions are
+// added or dropped; see PublisherOptions.AcceptLower.
 func (p *Publisher) Epoch() uint32 {
 	sequence, _ := p.GetPosition()
 	return sequence.Epoch()

@@ -29,6 +29,7 @@ type publisherConnection struct {
 	cancel      context.CancelFunc // closes the socket
 	hasOutput   chan struct{}
 	isAbandoned atomic.Bool
+	congestion  congestionControl
 }
 
 func (d publisherDriver) Open(connection *publishing.Connection) {
@@ -71,6 +72,7 @@ func (d publisherDriver) dialRelay(
 	connectTime := time.Since(dialedAt)
 	d.callMachine(func(time.Duration) { connection.ConnectTime = connectTime })
 	retransmit.LimitTimeout(socket)
+	handle.congestion = selectCongestionControl(socket)
 	// This skips TLS's closing alert, whose write can block on a stalled link.
 	context.AfterFunc(ctx, func() {
 		if tcp, canReset := socket.(interface{ SetLinger(int) error }); canReset && handle.isAbandoned.Load() {
@@ -143,7 +145,9 @@ var outputPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // writeOutput leaves a failure to the reader, which may still find the gateway's error record in the socket.
 func (d publisherDriver) writeOutput(ctx context.Context, connection *publishing.Connection, socket net.Conn) {
+	handle, bitrate := connection.Handle.(*publisherConnection), connection.Request.Broadcast.SumBitrates()
 	for {
+		handle.congestion.restartIfBelow(bitrate)
 		output := outputPool.Get().(*[]byte)
 		for {
 			d.callQuietly(func(now time.Duration) { *output = d.machine.AppendOutput(now, connection, (*output)[:0]) })
@@ -155,7 +159,7 @@ func (d publisherDriver) writeOutput(ctx context.Context, connection *publishing
 		}
 		outputPool.Put(output)
 		select {
-		case <-connection.Handle.(*publisherConnection).hasOutput:
+		case <-handle.hasOutput:
 		case <-ctx.Done():
 			return
 		}

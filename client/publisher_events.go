@@ -34,6 +34,13 @@ func (p publisherObserver) OnDisconnect(relay string, cause error) {
 	p.queueEvent(PublisherEvent{Kind: PublisherDisconnected, Relay: relay, Err: cause})
 }
 
+func (p publisherObserver) reportUplink() {
+	if bitrate := p.machine.GetUplinkBitrate(); bitrate != p.uplinkBitrate && p.err == nil {
+		p.uplinkBitrate = bitrate
+		p.queueEvent(PublisherEvent{Kind: PublisherUplinkChanged, Relay: p.machine.GetRelay(), Bitrate: bitrate})
+	}
+}
+
 func getOutcomeError(outcome race.Outcome) error {
 	if outcome.Refusal != nil {
 		return outcome.Refusal

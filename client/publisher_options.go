@@ -32,8 +32,12 @@ type PublisherOptions struct {
 	Renditions []Rendition // in ascending order of Bitrate
 
 	// AcceptLower lets a cluster that is short of capacity admit the broadcast with only its lowest rendition. Write takes
-	// every rendition regardless. The others are added at a keyframe once there is capacity.
+	// every rendition regardless. The others are added at a keyframe once there is capacity. It also lets the publisher
+	// drop its highest renditions while the uplink does not carry them, and add them again.
 	AcceptLower bool
+	// IgnoreUplink turns off the measurement of the uplink: the publisher sends no padding, reports no
+	// PublisherUplinkChanged, and drops no rendition for it.
+	IgnoreUplink bool
 	// Continues, unless 0, is the caller's own previous epoch of Stream. The broadcast then goes on air with its first
 	// chunk, and fails with ErrSuperseded if another has followed that epoch by then.
 	Continues uint32
@@ -134,6 +138,9 @@ const (
 	PublisherLost PublisherEventKind = "lost"
 	// PublisherLadderChanged: the broadcast continues at Relay with Renditions, from sequence First. The earlier connection is closed.
 	PublisherLadderChanged PublisherEventKind = "ladder_changed"
+	// PublisherUplinkChanged: the uplink carries Bitrate. An encoder should stay a fifth below that, over all the renditions
+	// that are sent. The event first comes when the uplink is too slow, and then whenever the estimate changes.
+	PublisherUplinkChanged PublisherEventKind = "uplink_changed"
 	// PublisherStopped: the cluster ended the broadcast with Err. Only PublisherAcked and PublisherLost follow.
 	PublisherStopped PublisherEventKind = "stopped"
 )
@@ -154,6 +161,7 @@ type PublisherEvent struct {
 	EstimatedWait time.Duration // 0 if unknown
 	Err           error
 	Renditions    []Rendition
+	Bitrate       uint64 // in bit/s
 	Warning       string // with PublisherConnected: a message for the seller, such as that the bitrates displace viewers
 }
 

@@ -54,7 +54,7 @@ func newPublishCommand() *cobra.Command {
 	flags.StringSliceVar(&options.BackupEntries, "backup-relay", nil, "base URL to try when no entry relay answers")
 	flags.StringVar(&options.Token, "token", "", "publish token from vokalo token (default $"+publishTokenVariable+")")
 	flags.BoolVar(&options.Pinned, "pin", false, "ask the entry relay not to redirect")
-	flags.BoolVar(&options.AcceptLower, "accept-lower", false, "in a full cluster, start with only the lowest rendition instead of waiting")
+	flags.BoolVar(&options.AcceptLower, "accept-lower", false, "in a full cluster, start with only the lowest rendition instead of waiting; on a slow uplink, drop the highest")
 	flags.UintSliceVar(&kbps, "kbps", []uint{400, 1200, 2560}, "kbit/s of the renditions low, mid and high")
 	flags.DurationVar(&duration, "duration", 0, "end the broadcast after this long (default: at Ctrl-C)")
 	flags.DurationVar(&options.AckTimeout, "ack-timeout", client.DefaultAckTimeout, "at the end, give up the unacknowledged segments once none has been stored for this long")
@@ -97,6 +97,8 @@ func printPublisherEvent(output io.Writer, event client.PublisherEvent) {
 		}
 	case client.PublisherLadderChanged:
 		line = fmt.Sprintf("%d renditions from %v", len(event.Renditions), event.First)
+	case client.PublisherUplinkChanged:
+		line = fmt.Sprintf("the uplink carries %d kbit/s", event.Bitrate/1000)
 	case client.PublisherQueued:
 		line = fmt.Sprintf("%v; retrying in %v", event.Err, event.RetryAfter)
 	case client.PublisherStopped:

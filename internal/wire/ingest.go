@@ -18,6 +18,7 @@ const (
 	TypeIngestChunk   Type = 24
 	TypeIngestPending Type = 25
 	TypeIngestEnd     Type = 26
+	TypeIngestPadding Type = 27
 )
 
 // Timing that both ends of an ingest connection rely on.

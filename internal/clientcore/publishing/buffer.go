@@ -49,6 +49,7 @@ type sendCursor struct {
 	requested  []uint32
 	// mediaEnd is the instant until which the live chunks so far last, counted from the connection's start.
 	mediaEnd time.Duration
+	limit    sendLimit // for the next collect
 }
 
 // outgoingChunk is a chunk that a connection should send now.
@@ -106,6 +107,24 @@ func (b *resendBuffer) hasLiveBacklog() bool {
 	return slices.ContainsFunc(b.segments[:b.countComplete()], func(s bufferedSegment) bool { return !s.isSkipped })
 }
 
+// sumUnsent returns the duration of the live chunks that cursor has yet to pass.
+func (b *resendBuffer) sumUnsent(cursor *sendCursor) (duration time.Duration) {
+	start, _ := b.findSegment(cursor.index)
+	for _, s := range b.segments[start:] {
+		if s.isSkipped {
+			continue
+		}
+		chunks := s.chunks
+		if s.index == cursor.index {
+			chunks = chunks[cursor.chunkCount:]
+		}
+		for _, chunk := range chunks {
+			duration += chunk.duration
+		}
+	}
+	return duration
+}
+
 // applyStatus updates b and cursor, and returns the segments that are acknowledged for the first time.
 func (b *resendBuffer) applyStatus(status *wire.IngestStatus, cursor *sendCursor) (acked wire.IndexRanges) {
 	for index := range status.Acked.All {
@@ -140,6 +159,12 @@ func (b *resendBuffer) collect(cursor *sendCursor, now time.Duration, chunks []o
 		if s.index != cursor.index {
 			cursor.index, cursor.chunkCount = s.index, 0
 		}
+		if limit := cursor.limit; limit.isSet && cursor.chunkCount == 0 && !s.isSkipped {
+			if limit.freeDuration < 0 {
+				return chunks, pending
+			}
+			s.isSkipped = limit.maxStartAge > 0 && s.isComplete && now-s.captureEnd >= limit.maxStartAge
+		}
 		// A segment that is still being written can be too old already, if it is part of its source's backlog.
 		isBeingSent := !s.isComplete && cursor.chunkCount > 0
 		if !isBeingSent && !s.isSkipped && now-s.captureEnd >= window {
@@ -151,6 +176,7 @@ func (b *resendBuffer) collect(cursor *sendCursor, now time.Duration, chunks []o
 		} else if !s.isSkipped {
 			for _, chunk := range s.chunks[cursor.chunkCount:] {
 				chunks = append(chunks, outgoingChunk{bufferedChunk: chunk})
+				cursor.limit.freeDuration -= chunk.duration
 				cursor.mediaEnd += time.Duration(float64(chunk.chargedDuration) / wire.ClockRateTolerance)
 			}
 			cursor.chunkCount = len(s.chunks)

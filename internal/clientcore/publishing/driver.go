@@ -43,6 +43,8 @@ type Connection struct {
 	connectedAt  time.Duration
 	session      wire.IngestSession
 	progress     progressMonitor
+	transit      transitMeter
+	paddingSize  int // of a probe, and not yet in an output
 	cursor       sendCursor
 	unsent       []outgoingChunk // passed by cursor, and not yet in an output
 	keepaliveAt  time.Duration

@@ -76,7 +76,7 @@ func (e *epoch) OnConnect(relay, cause string) {
 	if e.isOnAir() {
 		e.show.observer.OnConnect(relay, cause)
 		e.announce(relay)
-	} else if e == e.show.next && cause == CauseOpen && !e.show.isUpgrade {
+	} else if e == e.show.next && cause == CauseOpen && !e.show.isAutomatic {
 		e.show.observer.OnLadderReady()
 	}
 }
@@ -91,7 +91,7 @@ func (e *epoch) OnWait(delay time.Duration, outcome race.Outcome) {
 	isQueued := outcome.Refusal != nil && outcome.Refusal.Code == wire.CodeQueued
 	e.wasQueued = e.wasQueued || isQueued
 	switch {
-	case e.state == stateOpening && (isQueued && e.config.Request.Ladder.AcceptLower || e == e.show.next && e.show.isUpgrade):
+	case e.state == stateOpening && (isQueued && e.config.Request.Ladder.AcceptLower || e == e.show.next && e.show.isAutomatic):
 		e.isRefused, e.refusingRelay = true, outcome.Relay
 	case e.isOnAir():
 		e.show.observer.OnWait(delay, outcome)

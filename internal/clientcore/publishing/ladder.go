@@ -66,6 +66,8 @@ type Status struct {
 	CanSwitch  bool  // no earlier change of ladder is in progress
 	Err        error // why the cluster has taken the show off the air, or nil
 	IsStoring  bool  // in spite of Err; see Config.StoresAfterTakeover
+	// UplinkBitrate is the bit/s that the uplink is known to carry, or 0 if it has never been too slow.
+	UplinkBitrate uint64
 }
 
 // GetStatus returns the show's status at now.
@@ -73,7 +75,7 @@ func (s *Show) GetStatus(now time.Duration) Status {
 	status := Status{
 		Epoch: s.GetEpoch(), FirstNumber: s.GetFirstNumber(), FirstDiscontinuity: s.GetFirstDiscontinuity(),
 		IsAdmitted: s.current.isAccepted(), Ladder: s.getLadderState(), CanSwitch: s.canSwitch(now),
-		IsStoring: s.isStoring, LastEpoch: max(s.current.lastEpoch, s.GetEpoch()),
+		IsStoring: s.isStoring, LastEpoch: max(s.current.lastEpoch, s.GetEpoch()), UplinkBitrate: s.GetUplinkBitrate(),
 	}
 	if s.refusal != nil {
 		status.Err = s.refusal
@@ -83,7 +85,7 @@ func (s *Show) GetStatus(now time.Duration) Status {
 
 func (s *Show) getLadderState() LadderState {
 	switch {
-	case s.next == nil || s.isUpgrade:
+	case s.next == nil || s.isAutomatic:
 		return LadderNone
 	case s.next.isAccepted() || s.isStoring:
 		return LadderReady
@@ -115,9 +117,13 @@ func (s *Show) RequestLadder(request LadderRequest) error {
 	case !current.canBackfill():
 		return ErrChangeInProgress
 	}
-	sent, terms := request.Renditions, wire.LadderTerms{Continues: current.epoch, IsWithdrawal: request.IsWithdrawal}
+	terms := wire.LadderTerms{Continues: current.epoch, IsWithdrawal: request.IsWithdrawal}
+	sent := s.limitToUplink(request.Renditions)
 	if request.KeepsLowest && s.isLow() {
-		sent, terms.FullBitrate = sent[:1], (&segment.Broadcast{Renditions: sent}).SumBitrates()
+		sent = sent[:1]
+	}
+	if len(sent) < len(request.Renditions) {
+		terms.FullBitrate = (&segment.Broadcast{Renditions: request.Renditions}).SumBitrates()
 	}
 	relays := current.listKnownRelays()
 	next := s.newEpoch(sent, terms, relays[0])
@@ -130,7 +136,7 @@ func (s *Show) RequestLadder(request LadderRequest) error {
 	if s.isStoring {
 		next.Stop()
 	}
-	s.next, s.isUpgrade = next, false
+	s.next, s.isAutomatic = next, false
 	return nil
 }
 
@@ -165,7 +171,7 @@ func (s *Show) reviewNextEpoch() {
 	}
 	s.isTokenRefused = next.refusal != nil && next.refusal.Code == wire.CodeUnauthorized
 	s.CancelLadder()
-	if !s.isUpgrade && next.refusal != nil {
+	if !s.isAutomatic && next.refusal != nil {
 		s.observer.OnLadderLost(next.refusal)
 	}
 }
@@ -218,6 +224,8 @@ func (s *Show) getHandoverDeadline() time.Duration {
 func (s *Show) finishHandover(now time.Duration) {
 	previous, current := s.previous, s.current
 	s.previous, current.isHeld = nil, false
+	// On a slow uplink, bytes that the backfill repeats would delay the new epoch.
+	previous.current.IsAbandoned = s.uplink.isSlow && len(previous.current.transit.unconfirmed) > 0
 	s.retireEpoch(now, previous)
 	if !current.isAccepted() {
 		s.observer.OnDisconnect(previous.GetRelay(), ErrNextEpochWaits)
@@ -227,7 +235,7 @@ func (s *Show) finishHandover(now time.Duration) {
 	current.announce(current.GetRelay())
 }
 
-// isLow reports whether only the lowest rendition is sent.
+// isLow reports whether the highest renditions are not sent.
 func (s *Show) isLow() bool {
 	return len(s.GetRenditions()) < len(s.config.Request.Broadcast.Renditions)
 }
@@ -237,15 +245,33 @@ func (s *Show) canUpgrade() bool {
 	return s.phase == phaseOnAir && s.previous == nil && s.countSendable() <= maxUpgradeUnacked
 }
 
-func (s *Show) startUpgrade() {
-	if s.next == nil && s.isLow() && !s.isTokenRefused && s.canUpgrade() {
-		s.isUpgrade = s.RequestLadder(LadderRequest{Renditions: s.config.Request.Broadcast.Renditions}) == nil
+// startUpgrade requests the renditions that the uplink carries, if they are more than are sent. Unless the cluster has
+// offered that, it gets only capacity for which no other stream waits.
+func (s *Show) startUpgrade(isOffered bool) {
+	isMore := len(s.limitToUplink(s.config.Request.Broadcast.Renditions)) > len(s.GetRenditions())
+	if s.next == nil && isMore && (s.canUpgrade() || !isOffered) && s.requestAutomaticLadder(LadderRequest{}) {
+		s.next.config.Request.Ladder.AcceptLower = !isOffered
 	}
 }
 
-// upgradeIfReady is called where the next chunk starts with a keyframe.
-func (s *Show) upgradeIfReady(now time.Duration) {
-	if s.next != nil && s.isUpgrade && s.next.state == stateAttached && s.current.offset == 0 && s.canUpgrade() {
+// requestAutomaticLadder requests as many of the source's renditions as the uplink carries, and reports whether it did.
+func (s *Show) requestAutomaticLadder(request LadderRequest) bool {
+	request.Renditions = s.config.Request.Broadcast.Renditions
+	s.isAutomatic = !s.isTokenRefused && s.RequestLadder(request) == nil
+	return s.isAutomatic
+}
+
+// isDropRequested reports whether the show itself has requested fewer renditions than it sends.
+func (s *Show) isDropRequested() bool {
+	return s.next != nil && s.isAutomatic && len(s.next.getRenditions()) < len(s.GetRenditions())
+}
+
+// switchIfReady is called where the next chunk starts with a keyframe.
+func (s *Show) switchIfReady(now time.Duration) {
+	if s.next == nil || !s.isAutomatic || s.next.state != stateAttached || s.current.offset != 0 {
+		return
+	}
+	if s.canUpgrade() || s.isDropRequested() && s.canSwitch(now) {
 		s.switchEpoch(now)
 	}
 }

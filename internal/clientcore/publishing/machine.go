@@ -36,6 +36,8 @@ type Config struct {
 	HasInputEnded func() bool
 	// StoresAfterTakeover lets a superseded Show take further chunks until End or Suspend. They are only stored.
 	StoresAfterTakeover bool
+	// IgnoresUplink keeps a Show from measuring and probing its uplink, and from dropping renditions for it.
+	IgnoresUplink bool
 	// Seed determines the jitter and the order of entries on retries.
 	Seed uint64
 }
@@ -80,6 +82,7 @@ type Machine struct {
 	// its fault.
 	stalledRoundCount, sharedFaultCount int
 
+	uplink   *uplinkState // shared by the epochs of a Show
 	source   sourceMonitor
 	buffer   resendBuffer
 	anchor   segment.Anchor // of the next chunk; CaptureTime is zero until the timeline starts
@@ -93,7 +96,7 @@ type Machine struct {
 // NewMachine returns a machine that makes its first attempt in the first Advance.
 func NewMachine(config Config, driver Driver, observer Observer) *Machine {
 	m := &Machine{driver: driver, observer: observer, config: config, pacing: openPacing, buffer: resendBuffer{capacity: config.ResendBuffer}}
-	m.source.overdueAt = race.Never
+	m.source.overdueAt, m.uplink = race.Never, new(uplinkState)
 	m.random.Seed(config.Seed, 0x9e3779b97f4a7c15)
 	m.race.ScheduleRound(0, config.Entries, config.Discovered.List())
 	return m
@@ -252,15 +255,23 @@ func (m *Machine) accept(now time.Duration, connection *Connection) {
 				// The gateway has the start of the interrupted segment, so sending it again would repeat bytes.
 				m.buffer.skipCompleteThrough(previous.progress.lastHeard + timing.NominalSegmentDuration)
 			}
-			if previous.replacesStalled {
+			// On a short path, another relay's first answer shows that the fault of a silent gateway is its own.
+			isOtherFaster := connection.Relay != previous.Relay && m.stalledRoundCount == 0
+			hasPaused := isOtherFaster && previous.transit.roundTrip < nominalRoundTrip && previous.progress.isMute(now)
+			if previous.replacesStalled && !hasPaused {
 				timeout = min(2*previous.progress.timeout, maxProgressTimeout)
+			}
+			if previous.progress.confirmedCount > 0 && m.findFault(now) == ErrGatewaySlow && !hasPaused {
+				m.uplink.recordSlowMove(now, previous.replacesStalled)
 			}
 		}
 	}
 	connection.connectedAt, connection.keepaliveAt = now, now+wire.IngestKeepaliveInterval
 	connection.cursor.mediaEnd = now
 	m.latency.RecordResponse(now, &connection.Attempt)
-	connection.progress = progressMonitor{timeout: timeout, lastHeard: now, excessRoundTrip: max(m.latency.GetRoundTrip()-nominalRoundTrip, 0)}
+	roundTrip := m.latency.GetRoundTrip()
+	connection.progress = progressMonitor{timeout: timeout, lastHeard: now, roundTrip: roundTrip, uplink: m.uplink}
+	connection.transit.roundTrip = min(roundTrip, maxPathRoundTrip)
 	m.warning = connection.session.Warning
 	m.observer.OnConnect(connection.Relay, cause)
 	m.race.Remove(connection)

@@ -131,6 +131,25 @@ func TestRecoveredGatewayEndsTheResume(t *testing.T) {
 	f.expectLog("open c", "close c")
 }
 
+func TestTimeoutDoublesOnlyIfAnotherGatewayDoesNotHelp(t *testing.T) {
+	for _, isSlow := range []bool{false, true} {
+		f := newAttachedFixture(t)
+		for range 2 {
+			current := f.current
+			current.progress.recordSend(f.now, 0)
+			for f.state == stateAttached {
+				if f.advanceBy(100 * time.Millisecond); isSlow {
+					f.HandleFrame(f.now, current, toFrame(wire.IngestStatus{}))
+				}
+			}
+			f.HandleFrame(f.now, f.race.Attempts[0], toFrame(wire.IngestSession{}))
+		}
+		if isDoubled := f.current.progress.timeout > wire.IngestSilenceTimeout; isDoubled != isSlow {
+			t.Errorf("the timeout is %v after two gateways with isSlow = %v", f.current.progress.timeout, isSlow)
+		}
+	}
+}
+
 func TestOwnPauseIsNoStall(t *testing.T) {
 	f := newAttachedFixture(t)
 	f.now = 3 * time.Second

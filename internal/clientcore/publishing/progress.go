@@ -5,11 +5,14 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/timing"
+	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
 const (
-	// nominalRoundTrip is the round-trip time that the timeout of a chunk's confirmation includes.
-	nominalRoundTrip = 100 * time.Millisecond
+	// The timeout of a chunk's confirmation grows by moveRoundTripCount times the round trip above
+	// nominalRoundTrip. That is what a move costs, in handshakes and slow start.
+	moveRoundTripCount = 8
+	nominalRoundTrip   = 80 * time.Millisecond
 	// sharedFaultTime is how long a broadcaster stays at a slow gateway after another has proved no faster.
 	sharedFaultTime = 5 * time.Second
 	// It then sends no further segment live at a lag of minSharedLag, plus audienceLag for each doubling of its audience.
@@ -21,13 +24,15 @@ const (
 // progressMonitor decides when a connection has stalled: the gateway is silent,
 // or it does not confirm the chunks sent to it. It reads no clock.
 type progressMonitor struct {
-	timeout         time.Duration // for silence, and for a chunk's confirmation
-	excessRoundTrip time.Duration // above nominalRoundTrip; it extends the timeout of a confirmation
-	lastHeard       time.Duration
-	confirmedCount  uint64
-	sendTimes       []time.Duration // when each unconfirmed chunk is expected to have left
-	durations       []time.Duration // of the same chunks
-	uplinkFreeAt    time.Duration
+	timeout        time.Duration // for silence, and for a chunk's confirmation
+	roundTrip      time.Duration
+	uplink         *uplinkState  // may be nil
+	confirmedAt    time.Duration // when a status last confirmed a further chunk
+	lastHeard      time.Duration
+	confirmedCount uint64
+	sendTimes      []time.Duration // when each unconfirmed chunk is expected to have left
+	durations      []time.Duration // of the same chunks
+	uplinkFreeAt   time.Duration
 	// oldestSentAt replaces sendTimes[0] in the timeout. It is later in a backlog that leaves at less than twice the bitrate.
 	oldestSentAt time.Duration
 
@@ -71,6 +76,7 @@ func (m *progressMonitor) recordStatus(now time.Duration, receivedCount uint64, 
 		}
 	}
 	m.confirmedCount += count
+	m.confirmedAt = now
 	m.sendTimes = append(m.sendTimes[:0], m.sendTimes[count:]...)
 	m.durations = append(m.durations[:0], m.durations[count:]...)
 	if len(m.sendTimes) == 0 {
@@ -83,6 +89,11 @@ func (m *progressMonitor) isSilent(now time.Duration) bool {
 	return now-m.lastHeard >= m.timeout
 }
 
+// isMute reports whether the gateway has missed a status, which a slow one does not.
+func (m *progressMonitor) isMute(now time.Duration) bool {
+	return now-m.lastHeard > wire.IngestStatusInterval+m.roundTrip
+}
+
 // isSharedLinkFull reports whether the connection stays behind on a link that other broadcasters wait for too.
 func (m *progressMonitor) isSharedLinkFull(now time.Duration) bool {
 	maxLag := minSharedLag + time.Duration(bits.Len64(m.audience))*audienceLag
@@ -92,16 +103,22 @@ func (m *progressMonitor) isSharedLinkFull(now time.Duration) bool {
 
 // getDeadline returns when the connection counts as stalled unless a status arrives first.
 func (m *progressMonitor) getDeadline() time.Duration {
-	if len(m.sendTimes) > 0 {
-		return min(m.lastHeard+m.timeout, max(m.oldestSentAt+m.getChunkTimeout(), m.sharedUntil))
+	if len(m.sendTimes) == 0 {
+		return m.lastHeard + m.timeout
 	}
-	return m.lastHeard + m.timeout
+	overdueAt := m.oldestSentAt + m.getChunkTimeout()
+	if m.uplink != nil && m.uplink.isSlow { // only a path that delivers nothing is left
+		overdueAt = max(overdueAt, max(m.confirmedAt, m.sendTimes[0])+wire.IngestLiveWindow)
+	}
+	return min(m.lastHeard+m.timeout, max(overdueAt, m.sharedUntil))
 }
 
 // getChunkTimeout allows a prompt gateway's usual delay and one retransmission, unless timeout has been raised after repeated stalls.
 func (m *progressMonitor) getChunkTimeout() time.Duration {
+	moveCost := moveRoundTripCount * max(min(m.roundTrip, maxPathRoundTrip)-nominalRoundTrip, 0)
+	moveCost += max(m.roundTrip-maxPathRoundTrip, 0)
 	if !m.isPrompt || m.confirmedCount == 0 || m.timeout > timing.IngestSilenceTimeout {
-		return m.timeout + m.excessRoundTrip
+		return m.timeout + moveCost
 	}
-	return min(m.confirmationDelay+timing.RetransmissionDelay, m.timeout+m.excessRoundTrip)
+	return min(m.confirmationDelay+timing.RetransmissionDelay, m.timeout) + moveCost
 }

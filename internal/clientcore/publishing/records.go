@@ -75,6 +75,7 @@ func (m *Machine) applyStatus(now time.Duration, status *wire.IngestStatus) {
 	}
 	c.progress.recordStatus(now, status.ReceivedCount, status.IsPrompt)
 	c.progress.audience = status.Audience
+	c.transit.recordStatus(now, status.ReceivedCount, m.buffer.sumUnsent(&c.cursor))
 	if m.state == stateResuming && m.findFault(now) == nil {
 		m.stopRacing() // a false alarm
 	}
@@ -91,7 +92,11 @@ func (m *Machine) applyStatus(now time.Duration, status *wire.IngestStatus) {
 		m.buffer.lost = nil
 		m.observer.OnLoss(c.Relay, lost)
 	}
-	if len(status.Resend) > 0 {
+	if m.defersResends(now, c) {
+		c.cursor.requested = nil
+	}
+	hasWaitingSegment := c.cursor.limit.isSet && c.cursor.limit.freeDuration < 0
+	if hasWaitingSegment || len(status.Resend) > 0 {
 		m.requestOutput()
 	}
 }
@@ -127,10 +132,12 @@ func (m *Machine) AppendOutput(now time.Duration, c *Connection, output []byte) 
 		// In the kernel, a backlog could no longer be skipped.
 		isWaiting := c.sharesFault && now-c.progress.lastHeard >= holdDelay
 		if !m.isHeld && !isWaiting {
+			c.cursor.limit = m.getSendLimit(c)
 			c.unsent, pending = m.buffer.collect(&c.cursor, now, c.unsent)
 		}
 		for _, chunk := range c.unsent {
 			c.progress.recordSend(now, chunk.duration)
+			c.transit.recordSend(now, &chunk.bufferedChunk)
 		}
 		if c.isSourceLate {
 			output, c.isSourceLate, c.isIdle = wire.IngestPending{}.AppendFrame(output), false, false
@@ -145,6 +152,10 @@ func (m *Machine) AppendOutput(now time.Duration, c *Connection, output []byte) 
 		output = wire.IngestChunkPrefix{Requested: chunk.isRequested, Age: now - chunk.captureEnd}.AppendChunk(output, chunk.encoded)
 	}
 	c.unsent = slices.Delete(c.unsent, 0, count)
+	if count > 0 && len(c.unsent) == 0 && c.paddingSize > 0 {
+		output = wire.AppendIngestPadding(output, c.paddingSize)
+		c.transit.paddingSize, c.paddingSize = c.paddingSize, 0
+	}
 	if len(output) == start && m.isEnding {
 		output, c.isEndSent = wire.AppendFrameHeader(output, wire.TypeIngestEnd, 0), true
 	}

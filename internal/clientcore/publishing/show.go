@@ -3,6 +3,7 @@ package publishing
 import (
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/clientcore/race"
@@ -22,9 +23,10 @@ type Show struct {
 	previous  *epoch   // waits for its last acknowledgements; current sends no chunk meanwhile
 	next      *epoch   // is being attached, or waits for the switch
 	backfills []*epoch // have left the air, oldest first; in phaseOffAir, current may be among them
-	// isUpgrade: next has the whole of config's ladder, and Write switches to it by itself.
-	isUpgrade  bool
-	switchedAt time.Duration
+	// isAutomatic: next has more or fewer renditions of config's ladder, and Write switches to it by itself.
+	isAutomatic bool
+	uplink      uplinkState
+	switchedAt  time.Duration
 
 	announcesKeyframes bool // some chunk had BeforeKeyframe
 	isTokenRefused     bool // so no further grant can be had
@@ -36,7 +38,8 @@ type Show struct {
 }
 
 // NewShow returns a show that makes its first attempt in the first Advance. If config.Request.Ladder.AcceptLower is set and the
-// cluster is short of capacity, it sends only the lowest rendition until the cluster offers an upgrade.
+// cluster is short of capacity, it sends only the lowest rendition until the cluster offers an upgrade. It then also
+// drops its highest renditions while the uplink does not carry them.
 func NewShow(config Config, driver Driver, observer ShowObserver) *Show {
 	s := &Show{config: config, driver: driver, observer: observer}
 	s.config.Request.AcceptsRange = true
@@ -52,6 +55,7 @@ func (s *Show) newEpoch(renditions []segment.Rendition, terms wire.LadderTerms, 
 	config.Request.Broadcast.Renditions, config.Request.Ladder, config.Seed = renditions, terms, s.random.Uint64()
 	e := &epoch{show: s}
 	e.Machine = NewMachine(config, s.driver, e)
+	e.uplink = &s.uplink
 	if preferredRelay != "" {
 		e.race.ScheduleRound(0, []string{preferredRelay}, config.Entries)
 	}
@@ -78,7 +82,7 @@ func (s *Show) GetFirstDiscontinuity() uint64 {
 // GetWarning returns wire.IngestSession.Warning of the latest acceptance. OnConnect may call it.
 func (s *Show) GetWarning() string { return s.current.warning }
 
-// GetRenditions returns those that the next chunk is sent in: all that Write takes, or the lowest.
+// GetRenditions returns those that the next chunk is sent in: all that Write takes, or the lowest ones.
 func (s *Show) GetRenditions() []segment.Rendition { return s.current.getRenditions() }
 
 // GetRelay is Machine.GetRelay.
@@ -140,7 +144,7 @@ func (s *Show) Advance(now time.Duration) {
 // HandleFrame is Machine.HandleFrame.
 func (s *Show) HandleFrame(now time.Duration, connection *Connection, frame wire.Frame) {
 	if frame.Type == wire.TypeIngestUpgrade && connection == s.current.current && !connection.isClosed {
-		s.startUpgrade()
+		s.startUpgrade(true)
 	}
 	connection.machine.HandleFrame(now, connection, frame)
 	s.applyTransitions(now)
@@ -148,6 +152,10 @@ func (s *Show) HandleFrame(now time.Duration, connection *Connection, frame wire
 
 // HandleResponse is Machine.HandleResponse.
 func (s *Show) HandleResponse(now time.Duration, connection *Connection, response race.Response) {
+	isFirstGrant := response.Status == http.StatusOK && connection.machine == s.current.Machine && s.GetGrant() == ""
+	if isFirstGrant && !connection.isClosed && !s.current.awaitsAnnouncement {
+		s.chooseFirstLadder(now, connection)
+	}
 	connection.machine.HandleResponse(now, connection, response)
 	s.applyTransitions(now)
 }
@@ -189,14 +197,18 @@ func (s *Show) applyTransitions(now time.Duration) {
 	s.reviewNextEpoch()
 }
 
-// Write is Machine.Write. chunk has a part for every rendition, whether or not it is sent. An upgrade takes effect after a
-// chunk with BeforeKeyframe, so that GetPosition is exact; for a source that never sets that, before one with Keyframe.
+// Write is Machine.Write. chunk has a part for every rendition, whether or not it is sent. An automatic change of ladder
+// takes effect after a chunk with BeforeKeyframe, so that GetPosition is exact; for a source that never sets that,
+// before one with Keyframe.
 func (s *Show) Write(now, captureEnd time.Duration, chunk segment.Chunk) error {
 	if chunk.Keyframe && !s.announcesKeyframes && s.current.anchor.Index > 0 {
-		s.upgradeIfReady(now)
+		s.switchIfReady(now)
 	}
 	if count := len(s.config.Request.Broadcast.Renditions); len(chunk.Parts) != count {
 		return fmt.Errorf("chunk has %d parts, expected one for each of %d renditions", len(chunk.Parts), count)
+	}
+	if chunk.Duration > 0 { // otherwise the machine refuses it
+		s.reviewUplink(now, &chunk)
 	}
 	chunk.Parts = chunk.Parts[:len(s.GetRenditions())]
 	err := s.current.Write(captureEnd, chunk)
@@ -206,7 +218,7 @@ func (s *Show) Write(now, captureEnd time.Duration, chunk segment.Chunk) error {
 	if err == nil && chunk.BeforeKeyframe {
 		s.announcesKeyframes = true
 		if !chunk.Last {
-			s.upgradeIfReady(now)
+			s.switchIfReady(now)
 		}
 	}
 	return err

@@ -83,6 +83,7 @@ func (sim *simulation) scheduleBroadcast(planned *demand.Broadcaster, start time
 		b := &broadcaster{encoder: encoder, planned: planned, record: sim.recorder.NewBroadcaster(sim.Now(), int64(planned.ID), planned.Name), parts: make([][]byte, len(s.Renditions))}
 		sim.initializeClient(&b.client, scenario.TierBroadcaster, int64(planned.ID), planned.Region)
 		b.applyPath(planned.PathClass)
+		b.record.RecordPath(planned.PathClass, planned.AcceptLower)
 		b.applyEffects()
 		request := wire.IngestRequest{Stream: planned.Name, Token: sim.keys.publishToken, Broadcast: segment.Broadcast{Format: segment.FormatSynthetic}}
 		request.Ladder.AcceptLower = planned.AcceptLower
@@ -99,6 +100,7 @@ func (sim *simulation) scheduleBroadcast(planned *demand.Broadcaster, start time
 		b.machine = publishing.NewShow(publishing.Config{
 			Entries: entries, Request: request, ResendBuffer: scenario.Seconds(s.Broadcasters.ResendBufferS), Seed: sim.Random.Uint64(),
 			AckTimeout: publishing.DefaultAckTimeout, Discovered: backupEntries,
+			IgnoresUplink: encoder != nil || planned.KeepsLadder(s),
 		}, b, b)
 		sim.broadcasters = append(sim.broadcasters, b)
 		b.process.AfterEvent, b.captureTimer = b.finishEvent, b.process.NewTimer(b.captureChunk)

@@ -63,6 +63,13 @@ func (s *Scenario) MayChooseRendition(classIndex int, player Player, acceptsLowe
 	return (class.LossPercent > 0 || class.Mbps > 0) && (acceptsLower || player.IsHLS())
 }
 
+// MayDropRenditions reports whether a broadcaster in the path class with the given index may stop sending its highest
+// renditions. That needs a path with loss or a rate.
+func (s *Scenario) MayDropRenditions(classIndex int, acceptsLower bool) bool {
+	class := s.GetPathClass(TierBroadcaster, classIndex)
+	return (class.LossPercent > 0 || class.Mbps > 0) && acceptsLower
+}
+
 // ListPathClasses returns the classes of tier, which is TierViewer or TierBroadcaster.
 func (s *Scenario) ListPathClasses(tier Tier) []PathClass {
 	switch {

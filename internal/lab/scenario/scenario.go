@@ -149,8 +149,10 @@ type Broadcasters struct {
 	ChunkMs int `yaml:"chunk_ms" default:"250"`
 	// KeyframeShare is the share of a segment's bytes in its first chunk; 0 spreads them evenly.
 	KeyframeShare float64 `yaml:"keyframe_share,omitempty"`
-	// AcceptLowerShare of them accept starting with only their lowest rendition.
+	// AcceptLowerShare of them accept starting with only their lowest rendition; also see MayDropRenditions.
 	AcceptLowerShare float64 `yaml:"accept_lower_share,omitempty"`
+	// FixedTCP keeps them from setting socket options, as on a phone, so that with paths they stay on CUBIC.
+	FixedTCP bool `yaml:"fixed_tcp,omitempty"`
 }
 
 // Channel is a named stream that stays on air from LiveFromS to the end.

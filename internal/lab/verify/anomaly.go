@@ -202,7 +202,7 @@ func (v *Viewer) countWithoutAllowance(owed interval) {
 		})
 	}
 	for _, entry := range v.rendition.falls {
-		v.shard.tally.Findings.addFall(&v.history, entry, entry.ResumedAt, 1)
+		v.shard.tally.Findings.addFall(&v.history, entry, entry.At, 1)
 	}
 	for _, entry := range v.history.Drops {
 		v.addViolation(SessionDropped, entry.Span.From, "%s by %s; %s", entry.Cause, entry.Relay, reason)

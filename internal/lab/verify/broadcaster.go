@@ -47,8 +47,9 @@ func (b *broadcast) getAckTime(offset int) time.Duration {
 // second broadcaster of a takeover, and a killed one's restart, are new sessions.
 type Broadcaster struct {
 	client
-	arrival    time.Duration
-	broadcasts []*broadcast
+	arrival           time.Duration
+	broadcasts        []*broadcast
+	mayDropRenditions bool
 }
 
 // NewBroadcaster starts a session whose first attempt is now. The id appears in
@@ -63,6 +64,14 @@ func (r *Recorder) NewBroadcaster(now time.Duration, id int64, stream string) *B
 	defer shard.mutex.Unlock()
 	shard.unfinished[broadcaster] = struct{}{}
 	return broadcaster
+}
+
+// RecordPath records the broadcaster's class in the scenario's paths, and whether it accepts sending fewer renditions.
+func (b *Broadcaster) RecordPath(classIndex int, acceptsLower bool) {
+	if b.lockIfRunning() {
+		defer b.unlock()
+		b.mayDropRenditions = b.shard.recorder.scenario.MayDropRenditions(classIndex, acceptsLower)
+	}
 }
 
 // RecordAccept records that relay accepted an open, resume or handoff.
@@ -125,7 +134,8 @@ func (b *Broadcaster) RecordRenditionCount(now time.Duration, count int) {
 	last := len(b.broadcasts) - 1
 	current := b.broadcasts[last]
 	current.OmittedRenditions = len(b.shard.recorder.scenario.Renditions) - count
-	if last > 0 && len(current.AckDelays) == 1 && current.OmittedRenditions > b.broadcasts[last-1].OmittedRenditions {
+	hasDropped := last > 0 && current.OmittedRenditions > b.broadcasts[last-1].OmittedRenditions
+	if hasDropped && len(current.AckDelays) == 1 && !b.mayDropRenditions {
 		b.addViolation(ForcedDowngrade, now, "epoch %d has %d renditions, fewer than epoch %d", current.Epoch, count, b.broadcasts[last-1].Epoch)
 	}
 }

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -11,10 +12,14 @@ import (
 // complete a segment that began in the old rendition.
 const resumeSegmentCount = 2
 
-// fall is a resume at a lower rendition, by a viewer that accepts one. Only the fault log tells whether it is allowed.
+// fall is a change to a lower rendition that only the fault log or the broadcaster's record can allow.
 type fall struct {
-	// ResumedAt is the time of the accept.
-	ResumedAt time.Duration
+	// IsResume says that a fault with may_lower can allow it. At is then the time of the accept, and else of the segment.
+	IsResume bool
+	At       time.Duration
+	// PreviousEpoch is that of the viewer's previous segment, or two below Sequence's if there was none: it may
+	// have been accepted during the epoch before.
+	PreviousEpoch uint32
 	// Sequence is the first segment with the lower rendition.
 	Sequence                   uint64
 	FromRendition, ToRendition int
@@ -24,6 +29,8 @@ type fall struct {
 type renditionState struct {
 	// floor is the lowest rendition that the running session may receive.
 	floor int
+	// epoch is that of the latest segment, or 0.
+	epoch uint32
 	// resumedAt is the latest accept after the first. Its rendition is acceptedRendition, and it explains a fall in the
 	// next remainingResumeSegments segments.
 	resumedAt                                  time.Duration
@@ -65,22 +72,29 @@ func (v *Viewer) recordAcceptedRendition(now time.Duration, rendition int) {
 	}
 }
 
-// checkRendition counts a fall as forced_downgrade, or saves it if a fault with may_lower can allow it.
+// checkRendition counts a fall as forced_downgrade, or saves it if a fault with may_lower or the
+// broadcaster's own fall can allow it.
 func (v *Viewer) checkRendition(now time.Duration, segment Segment) {
 	state := &v.rendition
 	isResume := state.remainingResumeSegments > 0 && segment.Rendition >= state.acceptedRendition
 	state.remainingResumeSegments = max(0, state.remainingResumeSegments-1)
 	isChosen := state.hasChosen && segment.Rendition >= state.chosen
 	if segment.Rendition < state.floor && !isChosen {
-		entry := fall{state.resumedAt, segment.Sequence, state.floor, segment.Rendition}
+		entry := fall{
+			At: now, PreviousEpoch: cmp.Or(state.epoch, max(getEpoch(segment.Sequence), 2)-2), Sequence: segment.Sequence,
+			FromRendition: state.floor, ToRendition: segment.Rendition,
+		}
 		if isResume && v.acceptsLower && v.shard.recorder.hasMayLower {
+			entry.IsResume, entry.At = true, state.resumedAt
+		}
+		if entry.IsResume || v.mayFollowBroadcaster(entry) {
 			state.falls = append(state.falls, entry)
 		} else {
 			v.shard.tally.Findings.addFall(&v.history, entry, now, 1)
 		}
 		state.remainingResumeSegments = 0
 	}
-	state.floor = segment.Rendition
+	state.floor, state.epoch = segment.Rendition, getEpoch(segment.Sequence)
 }
 
 func (f *findings) addFall(h *history, entry fall, at time.Duration, viewerCount int64) {
@@ -114,20 +128,24 @@ func (r *run) listLoweringFaults() []nodeFault {
 	return merged
 }
 
-// checkFalls counts as forced_downgrade the viewer's falls that no fault with may_lower allows.
+// checkFalls counts as forced_downgrade the viewer's falls that neither its broadcaster nor a fault with may_lower
+// allows.
 func (r *run) checkFalls(viewer *anomaly, lowering []nodeFault, details *Details) {
 	for _, entry := range viewer.Falls {
+		if r.followsBroadcaster(viewer, entry) {
+			continue
+		}
 		// A relay that the viewer reached only by this resume, or later, does not explain it.
-		earlier := viewer.History.truncate(entry.ResumedAt)
+		earlier := viewer.History.truncate(entry.At)
 		contacts := r.listContactsAmong(&earlier, lowering)
-		isAllowed := slices.ContainsFunc(contacts, func(c contact) bool {
+		isAllowed := entry.IsResume && slices.ContainsFunc(contacts, func(c contact) bool {
 			window := interval{c.span.From - faultLogDelay, findLastEnd(c, lowering) + allowanceAfter}
-			return c.fault.MayLower && window.contains(entry.ResumedAt)
+			return c.fault.MayLower && window.contains(entry.At)
 		})
 		if isAllowed {
 			details.AllowedFalls += viewer.Count
 		} else {
-			r.clients.Findings.addFall(&viewer.History, entry, entry.ResumedAt, viewer.Count)
+			r.clients.Findings.addFall(&viewer.History, entry, entry.At, viewer.Count)
 		}
 	}
 }

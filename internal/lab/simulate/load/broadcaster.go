@@ -64,6 +64,7 @@ func (w *worker) startBroadcast(ctx context.Context, planned *demand.Broadcaster
 		sessionContext, cancel := context.WithCancelCause(ctx)
 		defer cancel(nil)
 		session := &broadcastSession{worker: w, planned: planned, cancel: cancel, record: w.recorder.NewBroadcaster(now, int64(planned.ID), planned.Name)}
+		session.record.RecordPath(planned.PathClass, planned.AcceptLower)
 		session.uplink = newUplink(w, planned)
 		w.mutex.Lock()
 		w.broadcasts[planned.ID] = append(w.broadcasts[planned.ID], session)
@@ -124,6 +125,7 @@ func (s *broadcastSession) buildOptions() client.PublisherOptions {
 		// The option's zero would mean the default.
 		ResendBuffer: max(time.Nanosecond, scenario.Seconds(w.scenario.Broadcasters.ResendBufferS)),
 		Dial:         s.uplink.dial, OnEvent: s.recordEvent, AcceptLower: s.planned.AcceptLower,
+		IgnoreUplink: s.planned.KeepsLadder(w.scenario),
 	}
 	if w.scenario.Topology.TLS != nil {
 		// Relays may share an IP address, under which the publisher would keep one session for all of them.

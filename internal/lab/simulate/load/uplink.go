@@ -140,7 +140,12 @@ type uplinkConnection struct {
 }
 
 // SyscallConn lets the publisher set its socket options.
-func (c *uplinkConnection) SyscallConn() (syscall.RawConn, error) { return c.socket.SyscallConn() }
+func (c *uplinkConnection) SyscallConn() (syscall.RawConn, error) {
+	if c.uplink.worker.scenario.Broadcasters.FixedTCP {
+		return nil, errors.ErrUnsupported
+	}
+	return c.socket.SyscallConn()
+}
 
 func (c *uplinkConnection) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)

@@ -57,6 +57,9 @@ func (m *delayMeter) addPending(now time.Time, isEmpty bool) {
 	m.hasPaused, m.pausedAt = true, now
 }
 
+// addPadding takes a padding record. A broadcaster that probes its own uplink delays its chunks on purpose.
+func (m *delayMeter) addPadding(now time.Time) { m.irregularUntil = now.Add(irregularHoldTime) }
+
 // measuresLink reports whether the connection's timing says anything about its link.
 func (m *delayMeter) measuresLink(now time.Time) bool {
 	isStale := m.isWithholding && now.Sub(m.measuredAt) > wire.IngestIdleTimeout

@@ -16,7 +16,8 @@ const (
 	maxControlSize = 16 << 10
 	// maxSkipsPerSecond, beyond the first wire.MaxPendingSegments, bounds the queries that a connection can cause.
 	maxSkipsPerSecond = 4
-	// Records that no bitrate limit covers may have overheadRate bytes per second, plus the answers to requests that have lapsed.
+	// Records that no bitrate limit covers may have overheadRate bytes per second, plus padding or the answers to
+	// requests that have lapsed.
 	// Each counts as at least minOverheadSize bytes.
 	overheadRate    = 32 << 10
 	overheadBurst   = 256 << 10
@@ -48,7 +49,7 @@ type receiver struct {
 func newReceiver(s *Session, now time.Time) *receiver {
 	limiter := s.newBitrateLimiter()
 	return &receiver{session: s, startedAt: now, maxChunkSize: limiter.GetMaxChunkSize(), clock: wire.NewMediaClock(now), liveBitrate: limiter, resendBitrate: limiter,
-		overhead: rate.NewLimiter(rate.Limit(overheadRate+maxSkipsPerSecond*s.broadcast.SumBitrates()/8), overheadBurst+maxSkipsPerSecond*limiter.GetMaxChunkSize()),
+		overhead: rate.NewLimiter(rate.Limit(overheadRate+wire.IngestPaddingFactor*s.broadcast.SumBitrates()/8), overheadBurst+maxSkipsPerSecond*limiter.GetMaxChunkSize()),
 		meter:    inputMeter{chunkAt: now, chunkDuration: segment.FullDuration, isStandby: s.isBackfill || s.ladder.Continues != 0 && !s.isResume}}
 }
 
@@ -93,6 +94,9 @@ func (s *Session) HandleFrame(now time.Time, frame wire.Frame) (isEnded bool) {
 			s.shard.gateway.recentEnds.addEnd(recordedEnd{s.stream, s.broadcast.Epoch, now})
 		}
 		return true
+	case wire.TypeIngestPadding:
+		s.receiver.delay.addPadding(now)
+		err = s.receiver.chargeOverhead(now, len(frame.Body))
 	default:
 		err = s.receiver.chargeOverhead(now, len(frame.Body))
 	}
