@@ -60,7 +60,10 @@ func GenerateScenario(seed int64, size Size) *scenario.Scenario {
 		fault, lengthS := g.drawFault(roundToTenth(atS))
 		if g.isOverlapping {
 			if atS > size.durationS-quietS-2 {
-				s.Faults = append(s.Faults, drawDomainLoss(seed, size))
+				s.Faults = append(s.Faults, drawRegionLoss(seed, size))
+				if hasHallLoss(seed) {
+					s.Topology.Halls, s.Faults = true, append(s.Faults, drawHallLoss(seed, size)...)
+				}
 				return s
 			}
 			atS += g.random.ExpFloat64() * size.overlappingFaultGapS

@@ -124,3 +124,14 @@ func TestEveryOddSeedLosesARegion(t *testing.T) {
 		}
 	})
 }
+
+func TestEveryFourthSeedLosesAHall(t *testing.T) {
+	forEachScenario(t, func(s *scenario.Scenario) {
+		isHallLoss := func(fault scenario.Fault) bool {
+			return fault.Target.Tier == scenario.TierCentral && fault.Target.Hall != ""
+		}
+		if hasLoss := slices.ContainsFunc(s.Faults, isHallLoss); hasLoss != (s.Seed%4 == 3) {
+			t.Errorf("the schedule loses a hall: %v, expected that for seeds 3 modulo 4", hasLoss)
+		}
+	})
+}
