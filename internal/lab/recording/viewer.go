@@ -79,6 +79,9 @@ func (v *Viewer) OnHeartbeat(wire.Heartbeat) {}
 // OnRefusal leaves out a hinted refusal of a resume, since that viewer is in the
 // queue only if no other relay accepts it: see OnWait.
 func (v *Viewer) OnRefusal(relay string, refusal *wire.Refusal) {
+	if !v.IsAdmitted && refusal.EstimatedWaitMillis > 0 {
+		v.Record.RecordEstimate(v.Environment.GetNow(), time.Duration(refusal.EstimatedWaitMillis)*time.Millisecond)
+	}
 	if hasHint := refusal.RetryAfterMillis > 0; !v.IsAdmitted || !hasHint {
 		v.Record.RecordRefusal(v.Environment.GetNow(), v.Environment.IdentifyRelay(relay), hasHint)
 	}

@@ -70,6 +70,7 @@ var isMinimumByDefault = map[string]bool{
 	"join_answer_p99_s":        false,
 	"unanswered_joins":         false,
 	"wait_p99_s":               false,
+	"accurate_estimate_share":  true,
 	"first_segment_p99_s":      false,
 	"delivery_p99_s":           false,
 	"delivery_worst_s":         false,

@@ -25,6 +25,7 @@ type Metrics struct {
 	JoinAnswerP99S        float64   `json:"join_answer_p99_s"`
 	UnansweredJoins       int64     `json:"unanswered_joins"`
 	WaitP99S              float64   `json:"wait_p99_s"`
+	AccurateEstimateShare float64   `json:"accurate_estimate_share"`
 	FirstSegmentP99S      float64   `json:"first_segment_p99_s"`
 	DeliveryP99S          float64   `json:"delivery_p99_s"`
 	DeliveryWorstS        float64   `json:"delivery_worst_s"`
@@ -65,6 +66,7 @@ func (m Metrics) ListScalars() []Scalar {
 		{"join_answer_p99_s", m.JoinAnswerP99S},
 		{"unanswered_joins", float64(m.UnansweredJoins)},
 		{"wait_p99_s", m.WaitP99S},
+		{"accurate_estimate_share", m.AccurateEstimateShare},
 		{"first_segment_p99_s", m.FirstSegmentP99S},
 		{"delivery_p99_s", m.DeliveryP99S},
 		{"delivery_worst_s", m.DeliveryWorstS},
@@ -97,6 +99,7 @@ func (r *run) computeMetrics(details *Details) Metrics {
 		JoinAnswerP99S:        getP99(&r.clients.JoinAnswer),
 		UnansweredJoins:       r.clients.Counters.UnansweredJoins,
 		WaitP99S:              getP99(&r.clients.Wait),
+		AccurateEstimateShare: r.clients.Counters.computeAccurateEstimateShare(),
 		FirstSegmentP99S:      getP99(&r.clients.FirstSegment),
 		DeliveryP99S:          getP99(&r.clients.Delivery),
 		DeliveryWorstS:        float64(r.clients.Delivery.Max) / 1000,

@@ -26,6 +26,8 @@ func TestMetricsOfAKnownRun(t *testing.T) {
 	f.watchWithEdit(ViewerInfo{}, 0, func(*Viewer) {})
 	low := f.newViewer(12, ViewerInfo{AcceptLower: true})
 	low.RecordRefusal(toDuration(12.3), "edge-0", true)
+	low.RecordEstimate(toDuration(12.3), toDuration(9))
+	low.RecordEstimate(toDuration(15), toDuration(9))
 	low.RecordAccept(toDuration(17.1), "edge-0", 0)
 	for index := 16; index < 49; index++ {
 		segment := newSegment(index)
@@ -46,7 +48,7 @@ func TestMetricsOfAKnownRun(t *testing.T) {
 		JoinAnswerP99S: 0.3, WaitP99S: 5.5, FirstSegmentP99S: 0.7, DeliveryP99S: 0.5, DeliveryWorstS: 0.5,
 		AckP99S: 0.1, AckedShare: 59.0 / 60, FullLadderShareAtEnd: 1, GroupFairness: 1, OriginReadsPerSegment: 5,
 		CloudNodeS: 35, CloudNodesAtEnd: 2, PeakViewers: 2, PeakBroadcasters: 1,
-		FirstPictureP50S: 0.8, FirstPictureP95S: 5.5,
+		FirstPictureP50S: 0.8, FirstPictureP95S: 5.5, AccurateEstimateShare: 0.5,
 		Unmeasured: []string{
 			"first_part_p99_s", "hls_part_delay_p99_s", "part_delay_p50_s", "part_delay_p99_s", "part_delay_worst_s", "site_bits_ratio",
 		},

@@ -59,6 +59,9 @@ type Counters struct {
 	// EarlyHandoffs and NativeViewersAdmitted are the terms of early_handoff_share.
 	EarlyHandoffs         int64 `json:"early_handoffs"`
 	NativeViewersAdmitted int64 `json:"native_viewers_admitted"`
+	// EstimatedWaits and AccurateEstimateWeight are the terms of accurate_estimate_share.
+	EstimatedWaits         int64 `json:"estimated_waits"`
+	AccurateEstimateWeight int64 `json:"accurate_estimate_weight"`
 }
 
 func (c *Counters) merge(other Counters) {
@@ -73,6 +76,8 @@ func (c *Counters) merge(other Counters) {
 	c.ConnectionsLost += other.ConnectionsLost
 	c.RenditionChoices += other.RenditionChoices
 	c.UnansweredJoins += other.UnansweredJoins
+	c.EstimatedWaits += other.EstimatedWaits
+	c.AccurateEstimateWeight += other.AccurateEstimateWeight
 	c.EarlyHandoffs += other.EarlyHandoffs
 	c.NativeViewersAdmitted += other.NativeViewersAdmitted
 }

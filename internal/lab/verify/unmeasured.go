@@ -20,6 +20,9 @@ func (r *run) listUnmeasured(ackDelays *histogram) (names []string) {
 			names = append(names, metricNames...)
 		}
 	}
+	if clients.Counters.EstimatedWaits == 0 {
+		names = append(names, "accurate_estimate_share")
+	}
 	if r.countSiteBytes() == 0 {
 		names = append(names, "site_bits_ratio")
 	}

@@ -65,6 +65,7 @@ type Viewer struct {
 	due                 dueCounter
 	// hasPicture is true once first_picture_p50_s has the viewer's sample.
 	hasPicture bool
+	estimates  []waitEstimate
 }
 
 // NewViewer starts a session whose first attempt is now. Call Finish when it leaves.
@@ -120,6 +121,7 @@ func (v *Viewer) RecordAccept(now time.Duration, relay string, rendition int) {
 	}
 	if !v.history.isAdmitted() {
 		v.recordAnswer(now)
+		v.judgeEstimates(now)
 		v.shard.tally.Counters.ViewersAdmitted++
 		second := v.shard.getSecond(now)
 		second.QueuedChange--
