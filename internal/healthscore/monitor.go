@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// A tick that is DisturbingDelay late makes the relay unsteady. After faultDelay its clients begin to fail over.
-	DisturbingDelay = 400 * time.Millisecond
+	// A tick that is disturbingDelay late makes the relay unsteady. After faultDelay its clients begin to fail over.
+	disturbingDelay = 400 * time.Millisecond
 	faultDelay      = 750 * time.Millisecond
 	// Disturbing delays that sum to maxStalledTime within evidenceWindow are a fault too.
 	maxStalledTime = 2 * faultDelay
@@ -91,7 +91,7 @@ func (m *Monitor) Observe(now time.Time, evidence *Evidence) (isNewFault bool) {
 	if m.hintAge += m.interval; m.hintAge >= hintTimeout {
 		m.hint.FailoverCount, m.hint.IsFaultShared = 0, false
 	}
-	if delay > DisturbingDelay || evidence.IsShortOfCPU {
+	if delay > disturbingDelay || evidence.IsShortOfCPU {
 		m.score.RecordDisturbance(now)
 	}
 	hasSupplyFallen := m.observeSupply(now, evidence)
@@ -105,7 +105,7 @@ func (m *Monitor) Observe(now time.Time, evidence *Evidence) (isNewFault bool) {
 	switch {
 	case delay > faultDelay:
 		description = fmt.Sprintf("it did not run for %.1f s", delay.Seconds())
-	case delay > DisturbingDelay && recent.stalledTime > maxStalledTime:
+	case delay > disturbingDelay && recent.stalledTime > maxStalledTime:
 		description = fmt.Sprintf("it did not run for %.1f s in several short stalls", recent.stalledTime.Seconds())
 	case hasSupplyFallen:
 		description = fmt.Sprintf("its CPU supply fell to %.2g cores, and its clients needed %.2g",
@@ -152,7 +152,7 @@ func (m *Monitor) addSample(evidence *Evidence, delay time.Duration) (total samp
 	latest := sample{
 		clientCount: evidence.ClientCount, departureCount: evidence.DepartureCount, arrivalCount: evidence.ArrivalCount,
 	}
-	if delay > DisturbingDelay && delay <= faultDelay {
+	if delay > disturbingDelay && delay <= faultDelay {
 		latest.stalledTime = delay
 	}
 	m.samples = append(m.samples, latest)
@@ -185,12 +185,12 @@ func (m *Monitor) SetHint(hint *topology.HealthHint, isListed bool) {
 
 // IsSteady is Score.IsSteady. A pause counts before the Observe that follows it.
 func (m *Monitor) IsSteady(now time.Time) bool {
-	return m.getTickDelay(now) <= DisturbingDelay && m.score.IsSteady(now)
+	return m.getTickDelay(now) <= disturbingDelay && m.score.IsSteady(now)
 }
 
 // IsBetweenPauses reports whether the relay has a penalty for pauses alone, and has caught up since the latest.
 func (m *Monitor) IsBetweenPauses(now time.Time) bool {
-	hasCaughtUp := m.getTickDelay(now) <= DisturbingDelay && now.Sub(m.score.GetDisturbanceTime()) >= catchUpTime
+	hasCaughtUp := m.getTickDelay(now) <= disturbingDelay && now.Sub(m.score.GetDisturbanceTime()) >= catchUpTime
 	return m.score.IsPenalized(now) && m.MayExceedFactor() && hasCaughtUp
 }
 
@@ -221,9 +221,6 @@ func applyRelief(factor, relief float64) float64 { return 1 - (1-factor)*(1-reli
 // MayExceedFactor reports whether clients that have lost their relay may use the capacity that the penalty withholds.
 // After the next pause they would only move again, but the next fall of the CPU or the link would make all of them late.
 func (m *Monitor) MayExceedFactor() bool { return !m.hasLostCapacity }
-
-// IsFaultShared reports whether most relays of the tier have a fault, by the latest hint.
-func (m *Monitor) IsFaultShared() bool { return m.hint.IsFaultShared }
 
 // HasRecentFault reports whether the relay's level is above 0, as it is until a minute or more after its penalty.
 func (m *Monitor) HasRecentFault() bool { return m.score.GetLevel(m.observedAt) > 0 }

@@ -71,16 +71,20 @@ func (End) AppendFrame(buffer []byte) []byte { return AppendFrameHeader(buffer, 
 // Heartbeat fills a silence.
 type Heartbeat struct {
 	Interrupted bool // the broadcaster is disconnected and may return
+	IsPrompt    bool // the next record follows within timing.PartHeartbeatInterval
 }
 
 // AppendFrame implements Message.
 func (h Heartbeat) AppendFrame(buffer []byte) []byte {
-	return append(AppendFrameHeader(buffer, TypeHeartbeat, 1), getBit(h.Interrupted, 0))
+	return append(AppendFrameHeader(buffer, TypeHeartbeat, 1), getBit(h.Interrupted, 0)|getBit(h.IsPrompt, 1))
 }
 
 // ParseHeartbeat decodes a heartbeat record's body.
 func ParseHeartbeat(body []byte) Heartbeat {
-	return Heartbeat{Interrupted: len(body) > 0 && body[0]&1 != 0}
+	if len(body) == 0 {
+		return Heartbeat{}
+	}
+	return Heartbeat{Interrupted: body[0]&1 != 0, IsPrompt: body[0]&2 != 0}
 }
 
 // SegmentHeaderSize is the size of a segment record's body before the payload.

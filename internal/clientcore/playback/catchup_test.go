@@ -44,3 +44,16 @@ func TestDeclinedOverloadHandoffDoesNotPostponeTheSilenceTimeout(t *testing.T) {
 		h.expectOpen(expected)
 	}
 }
+
+func TestPromptHeartbeatShortensOnlyTheNextSilence(t *testing.T) {
+	h := startPlaying(t)
+	prompt := wire.Heartbeat{IsPrompt: true}.AppendFrame(nil)
+	for _, next := range [][]byte{wire.Heartbeat{}.AppendFrame(nil), encodeSegment(8, 100)} {
+		h.send("http://a", prompt, next)
+		h.advanceBy(wire.SilenceTimeout - 1)
+		h.expectOpen("http://a")
+	}
+	h.send("http://a", prompt)
+	h.advanceBy(timing.PartSilenceTimeout)
+	h.expectOpen("http://f")
+}

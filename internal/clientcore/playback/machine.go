@@ -72,6 +72,7 @@ type Machine struct {
 	// its margin, so a second stall must be noticed sooner. hasCaughtUp is false if the previous connection had no media:
 	// the relays may all be overloaded, and further resumes would add to that.
 	isCatchingUp, hasCaughtUp bool
+	isPrompt                  bool // the latest record is a heartbeat with wire.Heartbeat.IsPrompt
 	// declineCount handoffs have been declined on this connection, the latest at declinedAt.
 	declineCount int
 	declinedAt   time.Duration
@@ -132,7 +133,7 @@ func (m *Machine) getTimeout() time.Duration {
 	case m.active != nil && m.active.parser.isInBody:
 		// In slow start, a record pauses for a round trip.
 		timeout = m.lastByteAt + max(wire.RecordSilenceTimeout, m.latency.GetRoundTrip()+timing.RetransmissionDelay)
-	case m.active != nil && (m.active.sendsParts || m.isCatchingUp):
+	case m.active != nil && (m.active.sendsParts || m.isCatchingUp || m.isPrompt):
 		timeout = max(m.lastByteAt+timing.PartSilenceTimeout, m.declinedAt+minReadTime)
 	case m.active != nil:
 		timeout = max(m.lastByteAt+wire.SilenceTimeout, m.declinedAt+minReadTime)

@@ -35,6 +35,7 @@ func (m *Machine) HandleData(now time.Duration, connection *Connection, data []b
 }
 
 func (m *Machine) handlePiece(now time.Duration, connection *Connection, next piece) error {
+	m.isPrompt = next.recordType == wire.TypeHeartbeat && wire.ParseHeartbeat(next.data).IsPrompt
 	if next.recordType == wire.TypeSession {
 		return m.handleSession(now, connection, next.data)
 	}

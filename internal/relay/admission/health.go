@@ -45,8 +45,7 @@ type health struct {
 	silentParentAt time.Time             // see observeSilentParents
 	outsideReserve float64               // see sumOutsideReserve; it is current only while there are penalties
 	demotedIDs     atomic.Pointer[IDSet] // see GetDemotedIDs
-	// heartbeatsEndAt is nil while heartbeats need no renewal; see MaySendHeartbeats.
-	heartbeatsEndAt atomic.Pointer[time.Time]
+	heartbeats     atomic.Pointer[healthscore.HeartbeatPolicy]
 }
 
 // observeHealth follows the ledger's Observe.
@@ -56,7 +55,8 @@ func (c *Controller) observeHealth(now time.Time) {
 	evidence.ArrivalCount, h.arrivalCount = h.arrivalCount, 0
 	h.hasNewFault = h.monitor.Observe(now, &evidence) || h.hasNewFault
 	c.applyHealthFactor()
-	c.renewHeartbeats(now, &evidence)
+	hasAlternative := c.cluster.resume.getTotal()+c.cluster.withheld.getTotal() > 0
+	h.heartbeats.Store(new(h.monitor.GetHeartbeatPolicy(&evidence, hasAlternative)))
 	if len(c.cluster.penalized) > 0 && now.Sub(h.hintedAt) > maxPenaltyAge {
 		c.rankPeers(&topology.Loads{})
 	}
@@ -65,28 +65,12 @@ func (c *Controller) observeHealth(now time.Time) {
 	}
 }
 
-// renewHeartbeats lets the viewers be sent heartbeats until the next tick is overdue, unless the relay has lost the CPU
-// that they need. That limit applies only while they could do better elsewhere.
-func (c *Controller) renewHeartbeats(now time.Time, evidence *healthscore.Evidence) {
-	h := &c.health
-	hasAlternative := c.cluster.resume.getTotal()+c.cluster.withheld.getTotal() > 0 && !h.monitor.IsFaultShared()
-	endsAt := now.Add(TickInterval + healthscore.DisturbingDelay)
-	switch {
-	case !hasAlternative:
-		h.heartbeatsEndAt.Store(nil)
-	case h.monitor.MustEvacuate() && evidence.IsShortOfCPU:
-		h.heartbeatsEndAt.Store(&now)
-	default:
-		h.heartbeatsEndAt.Store(&endsAt)
+// GetHeartbeatMode returns what the viewers are sent while a segment is overdue. It takes no lock.
+func (c *Controller) GetHeartbeatMode(now time.Time) healthscore.HeartbeatMode {
+	if policy := c.health.heartbeats.Load(); policy != nil {
+		return policy.GetMode(now)
 	}
-}
-
-// MaySendHeartbeats reports whether a viewer without media gains by waiting here. A relay that is short of CPU still
-// manages heartbeats when it no longer reads its sources, and those would keep its viewers from failing over.
-// It takes no lock.
-func (c *Controller) MaySendHeartbeats(now time.Time) bool {
-	endsAt := c.health.heartbeatsEndAt.Load()
-	return endsAt == nil || now.Before(*endsAt)
+	return healthscore.HeartbeatsUsual
 }
 
 // TakeNewFault returns the relay's score if it has found a fault since the previous call, and otherwise nil.

@@ -78,11 +78,12 @@ func TestPausedRelayTakesResumesButNewcomersOnlyByASlowStart(t *testing.T) {
 }
 
 func TestHeartbeatsEndWithAnOverdueTickUnlessNoOtherRelayHasCapacity(t *testing.T) {
-	for relayCount, isExpected := range map[int]bool{1: true, 3: false} {
+	for relayCount, expected := range map[int]healthscore.HeartbeatMode{
+		1: healthscore.HeartbeatsUsual, 3: healthscore.HeartbeatsOff,
+	} {
 		c := newTestCluster(relayCount, 1)
-		relay, overdueAt := c.relays["edge-0"], c.now.Add(TickInterval+healthscore.DisturbingDelay)
-		if !relay.MaySendHeartbeats(overdueAt.Add(-1)) || relay.MaySendHeartbeats(overdueAt) != isExpected {
-			t.Errorf("with %d relays, expected heartbeats until the tick is overdue, and then %v", relayCount, isExpected)
+		if mode := c.relays["edge-0"].GetHeartbeatMode(c.now.Add(time.Second)); mode != expected {
+			t.Errorf("with %d relays, the mode is %d a second after the latest tick, expected %d", relayCount, mode, expected)
 		}
 	}
 }

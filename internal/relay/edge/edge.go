@@ -22,7 +22,7 @@ func New(options Options, engine *delivery.Engine, now func() time.Time, seed ui
 	e.partitions = nil
 	for _, worker := range engine.Workers {
 		viewers := fanout.NewWorker(options.Table, worker)
-		viewers.MaySendHeartbeats = options.Admission.MaySendHeartbeats
+		viewers.GetHeartbeatMode = options.Admission.GetHeartbeatMode
 		e.workers = append(e.workers, viewers)
 		e.partitions = append(e.partitions, newPartition())
 	}

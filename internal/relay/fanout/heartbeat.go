@@ -5,11 +5,16 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/budget"
+	"github.com/vokalo-live/vokalo/internal/healthscore"
 	"github.com/vokalo-live/vokalo/internal/platform/alarm"
 	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
+
+// maxPromptSilence after its latest segment, a viewer has had two prompt heartbeats. They cover the failover of a parent
+// or a gateway, which leaves the viewer no time for the usual timeout if this relay stalls too.
+const maxPromptSilence = timing.ViewerHeartbeatInterval + 3*timing.PartHeartbeatInterval/2
 
 func (w *Worker) scheduleSweep() {
 	w.SetTimer(&w.sweeper, alarm.Align(w.Now(), delivery.SweepInterval))
@@ -30,7 +35,7 @@ func (w *Worker) listSilentViewers(now time.Time) {
 }
 
 func (v *Viewer) getHeartbeatInterval() time.Duration {
-	if v.cursor.hasParts || v.isCatchingUp {
+	if v.cursor.hasParts || v.isCatchingUp || v.isPrompt {
 		return timing.PartHeartbeatInterval
 	}
 	return timing.ViewerHeartbeatInterval
@@ -39,7 +44,8 @@ func (v *Viewer) getHeartbeatInterval() time.Duration {
 // sendHeartbeats writes to the silent viewers that cannot wait for another wake-up. A segment that is slightly late
 // thus saves a packet and its acknowledgement.
 func (w *Worker) sendHeartbeats(now time.Time) {
-	if w.MaySendHeartbeats != nil && !w.MaySendHeartbeats(now) {
+	mode := w.GetHeartbeatMode(now)
+	if mode == healthscore.HeartbeatsOff {
 		return
 	}
 	w.silent = slices.DeleteFunc(w.silent, func(v *Viewer) (isDone bool) {
@@ -51,7 +57,8 @@ func (w *Worker) sendHeartbeats(now time.Time) {
 			w.SetTimer(&w.heartbeatTask, dueAt)
 			return false
 		}
-		heartbeat := wire.Heartbeat{Interrupted: v.feed.status.State == wire.StateInterrupted}
+		v.isPrompt = mode == healthscore.HeartbeatsPrompt && !v.cursor.hasParts && now.Sub(v.mediaAt) < maxPromptSilence
+		heartbeat := wire.Heartbeat{Interrupted: v.feed.status.State == wire.StateInterrupted, IsPrompt: v.isPrompt}
 		w.records = heartbeat.AppendFrame(w.records[:0])
 		w.write(v, w.records, false, now)
 		return true

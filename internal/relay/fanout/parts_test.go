@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/budget"
+	"github.com/vokalo-live/vokalo/internal/healthscore"
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 	"github.com/vokalo-live/vokalo/internal/segment"
@@ -374,6 +375,20 @@ func TestPartsKeepOrderAcrossResumes(t *testing.T) {
 		edges[0].streamParts(100, 120)
 		if edges[1].streamParts(100, 120); v.position.After != segment.NewSequence(1, 11) || len(v.parts) < 40 {
 			t.Fatalf("seed %d: the viewer is at %v with %d parts", seed, v.position.After, len(v.parts))
+		}
+	}
+}
+
+func TestOverdueSegmentIsFollowedByHeartbeatsOfTheRelaysMode(t *testing.T) {
+	for mode, expectedCount := range map[healthscore.HeartbeatMode]int{
+		healthscore.HeartbeatsUsual: 2, healthscore.HeartbeatsPrompt: 3, healthscore.HeartbeatsOff: 0,
+	} {
+		e := newVirtualEdge(t, nil)
+		e.worker.GetHeartbeatMode = func(time.Time) healthscore.HeartbeatMode { return mode }
+		v := e.attachViewer(false)
+		e.run(2*wire.HeartbeatInterval + timing.PartHeartbeatInterval)
+		if len(v.writes) != expectedCount {
+			t.Errorf("mode %d: %d heartbeats were sent, expected %d", mode, len(v.writes), expectedCount)
 		}
 	}
 }

@@ -184,7 +184,7 @@ func (w *Worker) appendGap(v *Viewer, buffer []byte, next step) []byte {
 // advanceViewer records that next's parts before endPart, which have size bytes as records, are being written.
 func (w *Worker) advanceViewer(v *Viewer, next step, endPart, size int, now time.Time) {
 	isComplete := v.cursor.advance(next.entry, endPart)
-	v.mediaAt, v.isCatchingUp = now, false
+	v.mediaAt, v.isCatchingUp, v.isPrompt = now, false, false
 	v.exchange.MarkMedia(delivery.Media{
 		Size: size, IsPart: v.cursor.hasParts, EndsSegment: isComplete, ArrivedAt: next.entry.ArrivedAt,
 	})

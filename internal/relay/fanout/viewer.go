@@ -58,6 +58,7 @@ type Viewer struct {
 	records      []byte // control records not yet written
 	isBehind     bool   // in Worker.behind
 	isCatchingUp bool   // see wire.Session.CatchUp
+	isPrompt     bool   // as in the latest heartbeat, until the next media
 
 	retryTask  delivery.Task
 	retryDelay time.Duration

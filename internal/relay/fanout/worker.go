@@ -6,6 +6,7 @@ package fanout
 import (
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/healthscore"
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 	"github.com/vokalo-live/vokalo/internal/relay/ledger"
@@ -16,8 +17,8 @@ import (
 // Worker is the viewers of one delivery.Worker, whose lock its own methods need.
 type Worker struct {
 	*delivery.Worker
-	// MaySendHeartbeats, if set, is asked before each batch of heartbeats.
-	MaySendHeartbeats func(now time.Time) bool
+	// GetHeartbeatMode is asked before each batch of heartbeats.
+	GetHeartbeatMode func(now time.Time) healthscore.HeartbeatMode
 
 	table *live.Table
 
@@ -50,6 +51,7 @@ type Totals struct {
 // NewWorker returns a worker that serves table's streams on the connections of base.
 func NewWorker(table *live.Table, base *delivery.Worker) *Worker {
 	w := &Worker{Worker: base, table: table, byID: map[uint64]*Viewer{}, feeds: map[string]*feed{}}
+	w.GetHeartbeatMode = func(time.Time) healthscore.HeartbeatMode { return healthscore.HeartbeatsUsual }
 	w.catchUpTask.Run = w.serveBehind
 	w.controlTask.Run = w.serveAddressed
 	w.sweeper.Run = w.listSilentViewers
