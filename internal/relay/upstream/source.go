@@ -120,7 +120,7 @@ func (s *Source) updateHealth(now time.Time) (isChanged bool) {
 	isConnected := s.connection != nil && !s.isRemoved
 	s.peer, s.lag = link.PeerState{}, now.Sub(s.healthyAt)
 	if isConnected {
-		s.peer = s.connection.link.GetPeerState()
+		s.peer = discountTransfer(s.connection.link.GetPeerState(), s.connection.router.getTransferAllowance(s))
 		s.lag = s.peer.GetLag()
 	}
 	isHealthy, unreachableShards := isConnected && s.lag < link.StalenessLimit, uint64(0)
