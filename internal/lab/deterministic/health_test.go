@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"regexp"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -73,4 +74,47 @@ func TestEdgeThatKeepsStallingIsNotRefilled(t *testing.T) {
 	if peakCounts[0] < 90 || peakCounts[1] > peakCounts[0]/10 {
 		t.Errorf("%s had %v viewers before and after its relapse, expected 90 or more and then a tenth", edge, peakCounts)
 	}
+}
+
+func TestNewcomersAndSellersOfACutOffRegionAreAnsweredByAnother(t *testing.T) {
+	t.Parallel()
+	text := strings.Replace(fmt.Sprintf(saleFormat, 16, 0, `
+  {at_s: 1, action: partition, target: {tier: edge, region: r01}, from: [all], for_s: 14}`),
+		"[8, 0]]", "[3, 200]]", 1)
+	text = strings.Replace(text, "count: [[0, 1]]", "count: [[0, 1], [2, 1], [2.01, 21]]", 1)
+	s, err := scenario.Parse("sale.yaml", []byte(text))
+	testutil.RequireNoError(t, err)
+	var trace bytes.Buffer
+	result, err := Run(t.Context(), s, Options{Trace: &trace})
+	testutil.RequireNoError(t, err)
+	// Over 1 s shows that some clients had only silent entries.
+	if seconds := result.Report.Metrics.JoinAnswerP99S; seconds < 1 || seconds > 2 {
+		t.Errorf("join_answer_p99_s = %v, expected 1 to 2", seconds)
+	}
+	opens := regexp.MustCompile(`(?m)^ *([\d.]+) broadcaster-\d+ +accepted .*cause=open`).FindAllSubmatch(trace.Bytes(), -1)
+	if len(opens) != 21 {
+		t.Fatalf("%d sellers went on air, expected 21", len(opens))
+	}
+	if second, _ := strconv.ParseFloat(string(opens[20][1]), 64); second < 3 || second > 4 {
+		t.Errorf("the last seller that came at 2 s went on air at %v s, expected 3 to 4", second)
+	}
+}
+
+// The pauses are 3.3 s apart, and each hits the gateway to which the seller has just moved.
+func TestSaleOutlivesThreeGatewaysThatStallInARow(t *testing.T) {
+	const pause = "action: pause, target: {tier: central, select: most_broadcasters}, for_s: 1.5"
+	runSale(t, 30, 1250, fmt.Sprintf("{at_s: 15.3, %[1]s}, {at_s: 18.6, %[1]s}, {at_s: 21.9, %[1]s}", pause))
+}
+
+// The edge pauses while its viewers wait for the segment that the gateway's failover has delayed.
+func TestSaleOutlivesAStallOfItsGatewayAndThenOfAnEdge(t *testing.T) {
+	runSale(t, 24, 1250, `
+  {at_s: 15.7, action: pause, target: {tier: central, select: most_broadcasters}, for_s: 1.5},
+  {at_s: 16.5, action: pause, target: {tier: edge, select: most_viewers}, for_s: 1.6}`)
+}
+
+func TestViewersLeaveAnEdgeThatKeepsLosingItsCPU(t *testing.T) {
+	runSale(t, 36, 1100, `
+  {at_s: 12, action: cpu_limit, target: {tier: edge, select: most_viewers}, cpu_cores: 0.001, for_s: 4,
+   repeat: {every_s: 10, count: 2}, max_missed: 1}`)
 }
