@@ -68,6 +68,10 @@ relay:
   #srt_listen: :9710
   # SRT encoders must encrypt with this passphrase of 10 to 79 bytes. Default: they must not encrypt.
   #srt_passphrase: change-this-passphrase
+  # The UDP and TCP port for the media of browsers and other WHIP senders, and the addresses at which they reach it.
+  # Default: off, and the host of public_url.
+  #whip_listen: :8189
+  #whip_hosts: [203.0.113.7]
   # How long viewers wait for a stock encoder that has stopped cleanly, before its broadcast ends. Up to 25s. Default: 10s.
   #stop_window: 10s
   # Adds lower renditions to hot and announced streams that have one; see docs/transcoding.md. Default: off.

@@ -16,6 +16,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/lab/cluster/network"
 	"github.com/vokalo-live/vokalo/internal/lab/scenario"
 	"github.com/vokalo-live/vokalo/internal/relay/hls"
+	"github.com/vokalo-live/vokalo/internal/relay/whip"
 	"github.com/vokalo-live/vokalo/web/player"
 )
 
@@ -102,8 +103,11 @@ func printInstructions(output io.Writer, local *cluster.Cluster, watchURL string
 	fmt.Fprintf(output, "Watch:\n  %s watch %s --relay %s\n\n", program, stream, relays)
 	fmt.Fprintf(output, "HLS, for real video:\n  %s%s\n\n", edges[0], hls.FormatEntryPath(stream))
 	ingest := local.ListAddresses(scenario.TierCentral, cluster.GetRTMPAddress)[0]
+	ingestURL := local.ListAddresses(scenario.TierCentral, cluster.GetPublicURL)[0]
+	fmt.Fprintf(output, "Go live from this browser:\n  %s%s#token=%s\n\n", ingestURL, player.FormatBroadcastPath(stream), token)
 	fmt.Fprintf(output, "OBS or ffmpeg:\n  Server:     rtmp://%s/live\n  Stream key: %s?token=%s\n", ingest, stream, token)
 	fmt.Fprintf(output, "  Or by SRT:  srt://%s, with that key as the stream ID\n", ingest)
+	fmt.Fprintf(output, "  Or by WHIP: %s%s, with that token as the bearer token\n", ingestURL, whip.FormatPath(stream))
 	fmt.Fprintf(output, "  Watch page: %s%s\n\n", edges[0], player.FormatWatchPath(stream))
 	fmt.Fprintf(output, "Operate:\n  %s status --admin %s --keys %s\n\n", program, local.ListAdminURLs()[0], quoteWord(local.KeyDirectory))
 	fmt.Fprintf(output, "Dashboard: %s\n", local.Admin.GetDashboardURL())

@@ -163,6 +163,10 @@ func (v *validator) checkRelay(relay Relay) {
 	v.checkListener("relay.srt_listen", relay.SRTListen)
 	v.require(relay.Tier != topology.TierCloud || relay.SRTListen == "", "relay.srt_listen",
 		"a cloud relay cannot take SRT, because stock encoders cannot be handed off")
+	v.checkListener("relay.whip_listen", relay.WHIPListen)
+	v.require(relay.Tier != topology.TierCloud || relay.WHIPListen == "", "relay.whip_listen",
+		"a cloud relay cannot take WHIP, because stock encoders cannot be handed off")
+	v.require(len(relay.WHIPHosts) == 0 || relay.WHIPListen != "", "relay.whip_hosts", "needs relay.whip_listen")
 	passphraseSize := len(relay.SRTPassphrase)
 	v.require(passphraseSize == 0 || passphraseSize >= 10 && passphraseSize <= 79, "relay.srt_passphrase",
 		"expected 10 to 79 bytes, got %d", passphraseSize)

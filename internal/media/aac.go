@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
-	"time"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 )
@@ -54,10 +53,13 @@ func trimAudioRecord(record []byte) []byte {
 	return record
 }
 
-// GetAudioDuration returns the duration of frameCount AAC frames, in whole microseconds.
-func (c *Config) GetAudioDuration(frameCount int64) time.Duration {
-	return convertFromTicks(frameCount*int64(c.FrameLength), c.getTimescale()).Round(time.Microsecond)
+type aacCodec struct{}
+
+func (aacCodec) putSampleEntry(w *boxWriter, config *Config) {
+	w.putBox("mp4a", func() { w.putAACEntry(config) })
 }
+
+func (aacCodec) getFrameLength(config *Config, _ []byte) int64 { return int64(config.FrameLength) }
 
 // SplitADTS returns the first ADTS frame of data (ISO/IEC 14496-3, 1.A.2) as an AudioSpecificConfig and a raw
 // frame, and what follows it. frame is nil if data does not start with one. No raw frame starts like a header.
@@ -77,6 +79,11 @@ func SplitADTS(data []byte) (record [2]byte, frame, rest []byte, err error) {
 	}
 	value := objectType<<11 | rateIndex<<7 | channelConfig<<3
 	return [2]byte{byte(value >> 8), byte(value)}, data[start:size], data[size:], nil
+}
+
+// GetADTSSize returns the size of an ADTS frame with its header, of which header has at least 7 bytes.
+func GetADTSSize(header []byte) int {
+	return int(header[3]&3)<<11 | int(header[4])<<3 | int(header[5]>>5)
 }
 
 // MatchesADTS reports whether c agrees with the record of an ADTS header, which for HE-AAC describes only the AAC-LC core.
@@ -139,8 +146,9 @@ func listAudioElements(config *Config) (elements []audioElement) {
 	return elements
 }
 
-// EncodeSilentFrame returns a raw frame in which no channel has a scale factor band. It also serves HE-AAC, whose SBR data is optional.
-func EncodeSilentFrame(config *Config) []byte {
+// encodeSilentFrame returns a raw frame in which no channel has a scale factor band. It also serves HE-AAC, whose SBR
+// data is optional.
+func (aacCodec) encodeSilentFrame(config *Config) []byte {
 	const globalGain = 100
 	var w bitWriter
 	for _, element := range listAudioElements(config) {

@@ -15,10 +15,10 @@ const (
 // audioGrid makes an audio track contiguous. It times frames by their count, fills gaps with silence,
 // and discards frames only if the count stays ahead of the timestamps.
 type audioGrid struct {
-	config     *Config // of the current run; nil before the first frame
-	silence    []byte  // a frame of config
-	runStart   time.Duration
-	frameCount int64 // since runStart
+	config   *Config // of the current run; nil before the first frame
+	silence  []byte  // a frame of config
+	runStart time.Duration
+	pcmCount int64 // PCM samples since runStart
 
 	// mustAlign makes the next frame follow its timestamp as closely as whole frames can.
 	mustAlign                  bool
@@ -32,11 +32,11 @@ type audioGrid struct {
 
 // getEnd returns the decode time of the next frame.
 func (g *audioGrid) getEnd() time.Duration {
-	return g.runStart + g.config.GetAudioDuration(g.frameCount)
+	return g.runStart + g.config.convertAudioLength(g.pcmCount)
 }
 
 func (g *audioGrid) startRun(config *Config, start time.Duration) {
-	g.config, g.silence, g.runStart, g.frameCount = config, EncodeSilentFrame(config), start, 0
+	g.config, g.silence, g.runStart, g.pcmCount = config, EncodeSilentFrame(config), start, 0
 	g.startWindow()
 }
 
@@ -46,7 +46,7 @@ func (g *audioGrid) startWindow() {
 
 func (g *audioGrid) appendData(queue []Sample, data []byte) []Sample {
 	start := g.getEnd()
-	g.frameCount++
+	g.pcmCount += g.config.getAudioCodec().getFrameLength(g.config, data)
 	return append(queue, Sample{Config: g.config, DecodeTime: start, Duration: g.getEnd() - start, Keyframe: true, Data: data})
 }
 
@@ -64,6 +64,7 @@ func (g *audioGrid) appendFrame(queue []Sample, sample *Sample) []Sample {
 		g.startRun(sample.Config, sample.DecodeTime)
 	}
 	frameDuration, deviation := g.config.GetAudioDuration(1), sample.DecodeTime-g.getEnd()
+	g.mustAlign = g.mustAlign || sample.IsSynchronized
 	switch {
 	case g.mustAlign && deviation < -max(frameDuration, audioDriftTolerance), deviation < -stallTimeout:
 		if sample.DecodeTime < g.filledUntil {

@@ -1,4 +1,4 @@
-// Package media turns H.264 and AAC samples into the chunks of an fmp4
+// Package media turns H.264, AAC and Opus samples into the chunks of an fmp4
 // broadcast, and takes the resulting payloads apart again. It never decodes or
 // transcodes, and reads no clock. docs/video.md describes the payload format.
 package media
@@ -13,7 +13,7 @@ type Kind uint8
 
 func (k Kind) getOpposite() Kind { return Video + Audio - k }
 
-// The supported codecs are H.264 for video and AAC for audio.
+// The supported codecs are H.264 for video and AAC and Opus for audio.
 const (
 	Video Kind = iota + 1
 	Audio
@@ -25,7 +25,7 @@ const videoTimescale = 90_000
 // Config is a track's decoder configuration. It is immutable once a Sample refers to it.
 type Config struct {
 	Kind    Kind
-	Record  []byte // AVCDecoderConfigurationRecord or AudioSpecificConfig
+	Record  []byte // AVCDecoderConfigurationRecord, AudioSpecificConfig or the body of a dOps box
 	Codec   string // RFC 6381
 	Bitrate uint64 // bit/s as stated by the encoder; 0 if it stated none
 
@@ -37,7 +37,7 @@ type Config struct {
 
 	SampleRate   int // of the AAC core, which is half the output rate for HE-AAC
 	ChannelCount int
-	FrameLength  int // PCM samples in one AAC frame
+	FrameLength  int // PCM samples in one frame; those of Opus may differ, see GetFrameDuration
 }
 
 // IsEqual reports whether one decoder configuration serves both c and other. Either may be nil.
@@ -87,7 +87,12 @@ type Sample struct {
 	// ArrivalTime is when a live input delivered the sample, from any fixed origin. It may be 0 throughout.
 	ArrivalTime time.Duration
 	Keyframe    bool
-	Data        []byte // length-prefixed NAL units or a raw AAC frame; never modified after it is returned
+	Data        []byte // length-prefixed NAL units or a raw audio frame; never modified after it is returned
+	// IsSynchronized says that the timestamps of all tracks are exact and on one clock. The order in which the samples
+	// arrive then moves no track.
+	IsSynchronized bool
+	// EndsTrack, without Data, removes a video track at DecodeTime, where the others have a keyframe. It may return.
+	EndsTrack bool
 
 	isRepeated   bool // see Chunk.RepeatedSizes
 	movieIndex   int  // how many moov boxes precede that of the sample

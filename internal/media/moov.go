@@ -35,7 +35,7 @@ type inputTrack struct {
 	queue    trackQueue
 }
 
-// parseMovie returns all tracks. It uses every H.264 track and one AAC track, and
+// parseMovie returns all tracks. It uses every H.264 track and one audio track, and
 // refuses another codec only if that leaves the input without its video or its audio.
 func parseMovie(moov []byte) (tracks []*inputTrack, err error) {
 	movieTimescale := int64(getFieldAfterTimes(findBox(moov, "mvhd")))
@@ -55,7 +55,7 @@ func parseMovie(moov []byte) (tracks []*inputTrack, err error) {
 		track, err := parseTrack(trak, movieTimescale)
 		codecErrors[track.kind] = cmp.Or(codecErrors[track.kind], err)
 		track.defaults = defaults[track.id]
-		if track.kind == Audio && track.configs != nil && (audio == nil || track.isEnabled && !audio.isEnabled) {
+		if track.kind == Audio && track.configs != nil && track.isBetterAudioThan(audio) {
 			audio = track
 		}
 		tracks = append(tracks, track)
@@ -75,6 +75,17 @@ func parseMovie(moov []byte) (tracks []*inputTrack, err error) {
 		return nil, NewInputError("the MP4 has neither a video nor an audio track")
 	}
 	return tracks, nil
+}
+
+// isBetterAudioThan prefers AAC, which more players decode, and then an enabled track. other may be nil.
+func (t *inputTrack) isBetterAudioThan(other *inputTrack) bool {
+	switch {
+	case other == nil:
+		return true
+	case t.configs[0].IsOpus() != other.configs[0].IsOpus():
+		return other.configs[0].IsOpus()
+	}
+	return t.isEnabled && !other.isEnabled
 }
 
 // getFieldAfterTimes returns the field that follows the creation and modification times of a tkhd or mdhd box.
@@ -170,7 +181,10 @@ func parseVideoEntry(entryType string, entry, tkhd []byte) (*Config, error) {
 }
 
 func parseAudioEntry(entryType string, entry []byte) (*Config, error) {
-	if entryType != "mp4a" {
+	if entryType == "Opus" {
+		const audioFieldsSize = 28
+		return parseOpusConfig(findBox(entry[min(audioFieldsSize, len(entry)):], "dOps"))
+	} else if entryType != "mp4a" {
 		return nil, NewCodecError(Audio, entryType)
 	}
 	const dependsOnStream, hasURL, hasClockStream = 0x80, 0x40, 0x20

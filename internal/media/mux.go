@@ -106,7 +106,7 @@ func (w *boxWriter) putSampleTable(config *Config) {
 	w.putBox("stsd", func() {
 		w.putUint32(0, 1)
 		if config.Kind == Audio {
-			w.putBox("mp4a", func() { w.putAudioEntry(config) })
+			config.getAudioCodec().putSampleEntry(w, config)
 		} else {
 			w.putBox("avc1", func() { w.putVideoEntry(config) })
 		}
@@ -138,12 +138,17 @@ const (
 	objectTypeAAC       = 0x40
 )
 
-func (w *boxWriter) putAudioEntry(config *Config) {
+// putAudioFields appends what every audio sample entry starts with.
+func (w *boxWriter) putAudioFields(config *Config) {
 	sampleRate := uint32(config.SampleRate)
 	if sampleRate >= 1<<16 {
 		sampleRate = 0 // does not fit 16.16; decoders take it from the AudioSpecificConfig
 	}
 	w.putUint32(0, 1, 0, 0, uint32(config.ChannelCount)<<16|16, 0, sampleRate<<16)
+}
+
+func (w *boxWriter) putAACEntry(config *Config) {
+	w.putAudioFields(config)
 	w.putBox("esds", func() {
 		const audioStream, descriptorHeaderSize = 0x15, 3
 		putDescriptorHeader := func(tag byte, size int) { w.putBytes(tag, 0x80|byte(size>>7), byte(size&0x7f)) }

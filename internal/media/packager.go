@@ -101,7 +101,10 @@ func (p *Packager) Add(sample Sample) ([]Chunk, error) {
 	switch {
 	case t.kind == Audio:
 		err = p.addAudio(&sample)
+	case sample.EndsTrack:
+		t.end((sample.DecodeTime + p.timeline.shift).Round(time.Microsecond))
 	case len(sample.Data) > 0:
+		t.hasEnded = false
 		err = p.addVideo(t, sample)
 	}
 	if len(sample.Data) > 0 {
@@ -164,7 +167,7 @@ func (p *Packager) addAudio(sample *Sample) error {
 	if len(sample.Data) == 0 {
 		return nil
 	} else if len(sample.Data) > maxAudioFrameSize {
-		return NewInputError("an AAC frame has %d bytes, limit %d", len(sample.Data), maxAudioFrameSize)
+		return NewInputError("an audio frame has %d bytes, limit %d", len(sample.Data), maxAudioFrameSize)
 	}
 	if p.timeline.retime(&t.clock, sample) {
 		p.grid.mustAlign = true
@@ -289,12 +292,31 @@ func (p *Packager) buildChunks() (chunks []Chunk) {
 
 // isDue reports whether the next sample of t belongs to a layout that starts now. Audio frames and pictures do not start together.
 func (p *Packager) isDue(t *track) bool {
-	return len(t.queue) > 0 && (p.layout == nil || t.queue[0].DecodeTime <= p.planner.start+maxChunkDuration)
+	if len(t.queue) == 0 || p.layout == nil {
+		return len(t.queue) > 0
+	}
+	return t.queue[0].DecodeTime <= p.planner.start+maxChunkDuration && !p.awaitsCommonKeyframe(t)
+}
+
+// awaitsCommonKeyframe reports whether t is a simulcast layer that joins at a later keyframe of the other renditions.
+func (p *Packager) awaitsCommonKeyframe(t *track) bool {
+	first := &t.queue[0]
+	if t.kind != Video || !first.IsSynchronized {
+		return false
+	}
+	return slices.ContainsFunc(p.videos, func(other *track) bool {
+		return len(other.queue) > 0 && !other.queue[0].Keyframe && other.queue[0].DecodeTime < first.DecodeTime
+	})
 }
 
 // needsLayout reports whether a segment starts with a sample that does not fit the current layout.
 func (p *Packager) needsLayout() bool {
-	return p.planner.offset == 0 && slices.ContainsFunc(p.tracks, func(t *track) bool { return p.isDue(t) && !t.queue[0].Config.IsEqual(t.layoutConfig) })
+	return p.planner.offset == 0 && slices.ContainsFunc(p.tracks, func(t *track) bool {
+		if t.layoutConfig != nil && t.isOverAt(p.planner.start) {
+			return slices.ContainsFunc(p.videos, func(other *track) bool { return len(other.queue) > 0 })
+		}
+		return p.isDue(t) && !t.queue[0].Config.IsEqual(t.layoutConfig)
+	})
 }
 
 func (p *Packager) updateLayout() {
@@ -346,8 +368,8 @@ func (p *Packager) findBoundary() (end time.Duration, cut bool) {
 		end, cut = max(horizon, planner.start+minFrameInterval), true
 	}
 	for _, t := range p.tracks {
-		if index := t.findConfigChange(planner.start + 2*MaxSegmentDuration); index >= 0 {
-			if change := max(t.queue[index].DecodeTime, planner.start+minFrameInterval); change <= end && (end != noTime || change <= planner.start+maxChunkDuration) {
+		if change := t.findLayoutChange(planner.start + 2*MaxSegmentDuration); change != noTime && !t.isOverAt(planner.start) {
+			if change = max(change, planner.start+minFrameInterval); change <= end && (end != noTime || change <= planner.start+maxChunkDuration) {
 				end, cut = change, true
 			}
 		}
@@ -378,6 +400,9 @@ func (p *Packager) findInputEnd() time.Duration {
 // isKeyframeAt reports whether the next frame of every video track in the layout is a keyframe that starts by decodeTime.
 func (p *Packager) isKeyframeAt(decodeTime time.Duration) bool {
 	return !slices.ContainsFunc(p.videos, func(t *track) bool {
+		if t.isOverAt(decodeTime) {
+			return false
+		}
 		return t.layoutConfig != nil && (len(t.queue) == 0 || !t.queue[0].Keyframe || t.queue[0].DecodeTime > decodeTime+renditionTolerance)
 	})
 }

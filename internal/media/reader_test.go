@@ -56,15 +56,16 @@ func TestReaderSaysWhatToChange(t *testing.T) {
 		input    []byte
 		expected string
 	}{
-		"HEVC":           {replaceBox("avc1", "hvc1"), `video codec "hvc1" is not supported: set the encoder to H.264`},
-		"Opus":           {replaceBox("mp4a", "Opus"), `audio codec "Opus" is not supported: set the encoder to AAC`},
-		"no avcC":        {replaceBox("avcC", "free"), "+global_header"},
-		"not fragmented": {replaceBox("mvex", "free"), "not fragmented: with ffmpeg"},
-		"no moof":        {replaceBox("moof", "free"), "outside a fragment: with ffmpeg"},
-		"MPEG-TS":        {bytes.Repeat([]byte{0x47, 0x40}, 94), "does not start with an MP4 ftyp box"},
-		"huge box":       {[]byte("\x00\x00\x00\x08ftyp\x7f\x00\x00\x00free"), "limit 67108864"},
-		"huge moov":      {[]byte("\x00\x00\x00\x08ftyp\x7f\x00\x00\x00moov"), "not fragmented"},
-		"truncated":      {clip.File[:len(clip.File)-1], io.ErrUnexpectedEOF.Error()},
+		"HEVC":              {replaceBox("avc1", "hvc1"), `video codec "hvc1" is not supported: set the encoder to H.264`},
+		"FLAC":              {replaceBox("mp4a", "fLaC"), `audio codec "fLaC" is not supported: set the encoder to AAC`},
+		"Opus without dOps": {replaceBox("mp4a", "Opus"), "the Opus track is neither mono nor stereo"},
+		"no avcC":           {replaceBox("avcC", "free"), "+global_header"},
+		"not fragmented":    {replaceBox("mvex", "free"), "not fragmented: with ffmpeg"},
+		"no moof":           {replaceBox("moof", "free"), "outside a fragment: with ffmpeg"},
+		"MPEG-TS":           {bytes.Repeat([]byte{0x47, 0x40}, 94), "does not start with an MP4 ftyp box"},
+		"huge box":          {[]byte("\x00\x00\x00\x08ftyp\x7f\x00\x00\x00free"), "limit 67108864"},
+		"huge moov":         {[]byte("\x00\x00\x00\x08ftyp\x7f\x00\x00\x00moov"), "not fragmented"},
+		"truncated":         {clip.File[:len(clip.File)-1], io.ErrUnexpectedEOF.Error()},
 	} {
 		if _, err := media.ReadAllSamples(test.input); err == nil || !strings.Contains(err.Error(), test.expected) {
 			t.Errorf("%s: error is %v, expected %q", name, err, test.expected)

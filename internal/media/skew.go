@@ -22,6 +22,8 @@ const (
 // corrected only if a step in the timestamps explains it, or if audio has lost time: encoders that time audio by its
 // sample count hide every gap in its capture.
 type skewMonitor struct {
+	trustsTimestamps bool // see Sample.IsSynchronized; only the baseline is followed
+
 	baseline    time.Duration // the present skew, once it is stable
 	hasBaseline bool
 	// audioLoss is the time that audio has lost in gaps too small to correct. It is negative while video's delay is
@@ -108,7 +110,7 @@ func (m *skewMonitor) closeWindow() (clockError time.Duration) {
 	tolerance := skewTolerance + 2*min(uncertainty, m.uncertainty)
 	m.uncertainty, m.longestRuns = uncertainty, [Audio + 1]time.Duration{}
 	if isStable {
-		if m.hasBaseline {
+		if m.hasBaseline && !m.trustsTimestamps {
 			clockError = min(max(m.findClockError(tolerance), -stallTimeout), stallTimeout)
 		}
 		m.baseline, m.hasBaseline = min(max(m.minimum-clockError, -stallTimeout), stallTimeout), true

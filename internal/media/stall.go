@@ -50,7 +50,9 @@ func (p *Packager) allowsLookahead(t *track) bool {
 }
 
 // isStalled reports whether packaging continues without t.
-func (p *Packager) isStalled(t *track) bool { return p.isBehind(t) && !p.allowsLookahead(t) }
+func (p *Packager) isStalled(t *track) bool {
+	return t.hasEnded || p.isBehind(t) && !p.allowsLookahead(t)
+}
 
 // isWaitedFor reports whether more samples of t are expected soon.
 func (p *Packager) isWaitedFor(t *track) bool { return !p.flushing && !p.isStalled(t) }

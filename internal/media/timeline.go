@@ -105,7 +105,8 @@ func (t *timeline) retime(clock *trackClock, sample *Sample) (moved bool) {
 	previousShift, input := clock.shift, sample.DecodeTime+own.correction
 	t.followMovie(clock, sample, input)
 	t.followJump(clock, sample, input)
-	if sample.Duration == 0 {
+	t.monitor.trustsTimestamps = sample.IsSynchronized
+	if sample.Duration == 0 && !sample.IsSynchronized {
 		t.followLag(clock, kind, input)
 	}
 	stamped := (input + clock.shift).Round(time.Microsecond)
@@ -232,7 +233,7 @@ func (c *trackClock) advance(sample *Sample, stamped time.Duration) {
 	c.input, c.statedDuration, c.arrivalTime = sample.DecodeTime, min(max(sample.Duration, 0), maxStatedTime), sample.ArrivalTime
 	sample.DecodeTime = stamped
 	if sample.Config.Kind == Audio {
-		c.interval = sample.Config.GetAudioDuration(1)
+		c.interval = sample.Config.GetFrameDuration(sample.Data)
 	} else {
 		offsetLimit := maxCompositionOffset
 		if sample.Duration > 0 {

@@ -23,6 +23,9 @@ type track struct {
 	layoutConfig *Config // in the current layout; nil if the track is not part of it
 
 	// The other fields are for video.
+	hasEnded bool // see Sample.EndsTrack
+	endTime  time.Duration
+
 	assembler   assembler
 	pictureSets pictureSetCache
 	decodeLead  time.Duration // by which its pictures are decoded earlier; see alignRenditions
@@ -82,6 +85,28 @@ func (t *track) findConfigChange(limit time.Duration) int {
 	return -1
 }
 
+// findLayoutChange returns the decode time from which t does not fit the layout, or noTime. It looks at the queued
+// samples up to decode time limit.
+func (t *track) findLayoutChange(limit time.Duration) time.Duration {
+	if index := t.findConfigChange(limit); index >= 0 {
+		return t.queue[index].DecodeTime
+	} else if t.hasEnded && t.layoutConfig != nil {
+		return t.endTime
+	}
+	return noTime
+}
+
+// end applies Sample.EndsTrack. Repeats of the last keyframe may already have passed decodeTime.
+func (t *track) end(decodeTime time.Duration) {
+	t.hasEnded, t.endTime = true, max(decodeTime, t.clock.last+minFrameInterval)
+	t.frozen, t.keyframe.Data = nil, nil
+}
+
+// isOverAt reports whether t has ended by decodeTime, and all of it is packaged.
+func (t *track) isOverAt(decodeTime time.Duration) bool {
+	return t.hasEnded && len(t.queue) == 0 && t.endTime <= decodeTime
+}
+
 // takeRun moves the samples that start before end from queue to run, and sets their final durations.
 func (t *track) takeRun(end time.Duration, stalled bool) {
 	count := 0
@@ -89,6 +114,8 @@ func (t *track) takeRun(end time.Duration, stalled bool) {
 		switch sample := &t.queue[count]; {
 		case count+1 < len(t.queue):
 			sample.Duration = t.queue[count+1].DecodeTime - sample.DecodeTime
+		case t.hasEnded:
+			sample.Duration = max(t.endTime-sample.DecodeTime, minFrameInterval)
 		case sample.Duration > 0:
 		case stalled:
 			sample.Duration = max(stallTimeout, t.clock.getStatedEnd()-sample.DecodeTime) // the picture stays for at least this long

@@ -57,7 +57,7 @@ func (r *relay) registerMonitoring(registerer prometheus.Registerer) {
 		func(report topology.Report) float64 { return float64(report.LoweredViewers) })
 	addGauge("queued_viewers", "Estimated viewers in the queue.", nil, func(report topology.Report) float64 { return float64(report.QueuedViewers) })
 	addGauge("queued_broadcasters", "Estimated broadcasters in the queue.", nil, func(report topology.Report) float64 { return float64(report.QueuedBroadcasters) })
-	addGauge("encoders", "Connected RTMP, SRT and POST encoders, which a drain waits for.", nil, func(report topology.Report) float64 { return float64(report.Encoders) })
+	addGauge("encoders", "Connected RTMP, SRT, WHIP and POST encoders, which a drain waits for.", nil, func(report topology.Report) float64 { return float64(report.Encoders) })
 	addGauge("subscriptions", "Subscriptions of downstream relays.", nil, func(report topology.Report) float64 { return float64(report.Subscriptions) })
 	addGauge("delivery_delay_seconds", "Recent worst time from the end of a segment's capture to its write to a viewer.", nil,
 		func(report topology.Report) float64 { return report.DeliveryDelay.Seconds() })
@@ -99,6 +99,7 @@ func (r *relay) makeHeartbeat(includeStreams bool) topology.Report {
 	report.RecentEnds = r.gateway.ListRecentEnds(now)
 	if includeStreams {
 		report.Streams = r.gateway.AddIngests(now, report.Streams)
+		report.CountedStreams = r.whip.ListStreams()
 	} else {
 		report.ChangedIngests = r.gateway.ListChangedIngests(now)
 	}

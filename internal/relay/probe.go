@@ -19,7 +19,7 @@ func answerPreflights(handler http.Handler) http.Handler {
 		}
 		// Credentials are never cookies, so any origin may send any header. The wildcard does not cover Authorization.
 		w.Header().Set("Access-Control-Allow-Headers", "Authorization, *")
-		w.Header().Set("Access-Control-Allow-Methods", "GET, HEAD, POST, PUT")
+		w.Header().Set("Access-Control-Allow-Methods", "GET, HEAD, POST, PUT, PATCH, DELETE")
 		w.Header().Set("Access-Control-Max-Age", "86400")
 		w.WriteHeader(http.StatusNoContent)
 	})

@@ -29,6 +29,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/relay/gateway/forwarding"
 	"github.com/vokalo-live/vokalo/internal/relay/hls"
 	"github.com/vokalo-live/vokalo/internal/relay/upstream"
+	"github.com/vokalo-live/vokalo/internal/relay/whip"
 	"github.com/vokalo-live/vokalo/internal/relay/wiring"
 	"github.com/vokalo-live/vokalo/internal/resource"
 	"github.com/vokalo-live/vokalo/internal/topology"
@@ -48,6 +49,7 @@ type relay struct {
 	public    *httpserver.PublicServer
 
 	encoders     *encoder.Adapter
+	whip         *whip.Server
 	encoderCount atomic.Int32
 	ladders      *encoder.Ladders
 
@@ -93,6 +95,9 @@ func Run(ctx context.Context, node config.Node, logger *slog.Logger, registerer 
 	r.startLadders(serving, node.Relay)
 	r.registerMonitoring(registerer)
 	if err := r.serveEncoders(serving, node, mux, encoder.NewMetrics(registerer)); err != nil {
+		return err
+	}
+	if err := r.serveWHIP(serving, node.Relay, mux); err != nil {
 		return err
 	}
 

@@ -44,6 +44,9 @@ type Report struct {
 	Encoders         int `json:"encoders,omitempty"`      // RTMP and HTTP POST connections; each is also one of some gateway's Broadcasters
 	Subscriptions    int `json:"subscriptions,omitempty"` // held by downstream relays
 
+	// CountedStreams, beside Streams, are those whose sellers are shown their audience. The reply has their viewer counts.
+	CountedStreams []string `json:"counted_streams,omitempty"`
+
 	// ResumeCount is the number of viewers that have come from other relays, since the process started.
 	ResumeCount int `json:"failover_count,omitempty"`
 

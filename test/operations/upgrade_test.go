@@ -92,7 +92,9 @@ func checkReleasedData(t *testing.T, released release) {
 	runProgram(t, "", release, "init", keyDirectory)
 	c := harness.StartCluster(t, 1, func(options *cluster.Options) {
 		options.Executable, options.KeyDirectory = executable, keyDirectory
-		options.Configure = func(node *config.Node) { node.Relay.StopWindow, node.Relay.SRTListen = 0, "" }
+		options.Configure = func(node *config.Node) {
+			node.Relay.StopWindow, node.Relay.SRTListen, node.Relay.WHIPListen = 0, "", ""
+		}
 	})
 	relayFlag := "--relay=" + strings.Join(c.ListAddresses(scenario.TierCentral, cluster.GetPublicURL), ",")
 	signWithRelease := func(scope, stream string) string {

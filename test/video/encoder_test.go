@@ -72,7 +72,7 @@ func TestDrainKeepsAStockEncoder(t *testing.T) {
 	path := encodeFile(t, "input.mp4", standardInput)
 	encoder := startProcess(t, newFFmpeg(formatCopy(path)+"-f flv", c.formatRTMPURL(t, stream)))
 	waitUntil(t, "a segment is stored", func() bool { return len(c.readFirstHall(t, stream)) > 0 })
-	if progress := c.drainNode(t, c.findRelay(t, c.ingestURL)); !strings.Contains(progress, "RTMP, SRT or POST encoders: 1") {
+	if progress := c.drainNode(t, c.findRelay(t, c.ingestURL)); !strings.Contains(progress, "RTMP, SRT, WHIP or POST encoders: 1") {
 		t.Errorf("the drain's progress does not show the encoder:\n%s", progress)
 	}
 	requireNoError(t, encoder.waitForExit(t))

@@ -113,6 +113,9 @@ func decodeFrames(t *testing.T, path string, videoIndex int) (pictures, audio []
 }
 
 func isSilence(hash string) bool {
+	if hash == fmt.Sprintf("%x", md5.Sum(media.EncodeSilentFrame(media.OpusConfig))) {
+		return true
+	}
 	return slices.ContainsFunc([]int{1, 2, 6}, func(channelCount int) bool {
 		config, _ := media.NewAudioConfig(48000, channelCount, 0)
 		return hash == fmt.Sprintf("%x", md5.Sum(media.EncodeSilentFrame(config)))

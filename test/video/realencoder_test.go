@@ -46,6 +46,14 @@ const (
 	markedFPS, markedSampleRate = 30, 48_000
 )
 
+// formatMarkedInput returns the arguments that encode the marked source, except for its audio codec.
+func formatMarkedInput() string {
+	const picture = "-f lavfi -i color=size=320x180:rate=%d,format=yuv420p,geq=lum=%d+%d*floor(T):cb=128:cr=128 "
+	const tone = "-f lavfi -i aevalsrc=0.5*sin(2*PI*t*(%d+%d*floor(t))):s=%d "
+	return fmt.Sprintf(picture+tone+"-t %d ", markedFPS, markedBaseLuma, lumaStep,
+		markedBaseTone, toneStep, markedSampleRate, markedSeconds+1) + encodeVideo + lowLatency
+}
+
 //go:embed obs.lua
 var obsScript string
 
@@ -54,9 +62,7 @@ func TestOBS(t *testing.T) {
 	t.Parallel()
 	const stream = "obs"
 	c := startCluster(t, 1)
-	source := encodeFile(t, "source.mkv", fmt.Sprintf(
-		"-f lavfi -i color=size=320x180:rate=%d,format=yuv420p,geq=lum=%d+%d*floor(T):cb=128:cr=128 -f lavfi -i aevalsrc=0.5*sin(2*PI*t*(%d+%d*floor(t))):s=%d -t %d %s%s-c:a pcm_s16le",
-		markedFPS, markedBaseLuma, lumaStep, markedBaseTone, toneStep, markedSampleRate, markedSeconds+1, encodeVideo, lowLatency))
+	source := encodeFile(t, "source.mkv", formatMarkedInput()+"-c:a pcm_s16le")
 	home := harness.CreateDirectory(t)
 	key := strings.TrimPrefix(c.formatRTMPURL(t, stream), "rtmp://"+c.rtmpAddress+"/live/")
 	writeOBSConfig(t, home, source, "rtmp://"+c.rtmpAddress+"/live", key)

@@ -243,6 +243,10 @@ export function findCodecs(init) {
   const profile = Array.from(init.subarray(profileOffset, profileOffset + 3), (byte) =>
     byte.toString(16).padStart(2, "0"),
   );
-  const codecs = [text.includes("avcC") && `avc1.${profile.join("")}`, text.includes("mp4a") && "mp4a.40.2"];
+  const codecs = [
+    text.includes("avcC") && `avc1.${profile.join("")}`,
+    text.includes("mp4a") && "mp4a.40.2",
+    text.includes("dOps") && "opus",
+  ];
   return codecs.filter(Boolean).join(",");
 }

@@ -1,4 +1,4 @@
-// Package player embeds and serves the browser player and its watch page.
+// Package player embeds and serves the browser player with its watch page, and the page that goes live.
 package player
 
 import (
@@ -9,16 +9,24 @@ import (
 	"github.com/vokalo-live/vokalo/internal/segment"
 )
 
-//go:embed *.js watch.html
+//go:embed *.js watch.html broadcast.html
 var files embed.FS
 
 // FormatWatchPath returns the path of the page that plays stream.
 func FormatWatchPath(stream string) string { return "/watch/" + stream }
 
-// AddRoutes serves /watch/STREAM, and the player's modules under /player/ for pages of any origin.
+// FormatBroadcastPath returns the path of the page that publishes stream from a camera.
+func FormatBroadcastPath(stream string) string { return "/broadcast/" + stream }
+
+// AddRoutes serves both pages, and the modules under /player/ for pages of any origin.
 func AddRoutes(mux *http.ServeMux) {
-	mux.HandleFunc("GET "+FormatWatchPath("{stream}"), serveWatchPage)
-	mux.HandleFunc("GET "+FormatWatchPath("{stream}/{$}"), serveWatchPage)
+	for name, formatPath := range map[string]func(string) string{
+		"watch.html": FormatWatchPath, "broadcast.html": FormatBroadcastPath,
+	} {
+		handle := func(w http.ResponseWriter, request *http.Request) { servePage(w, request, name) }
+		mux.HandleFunc("GET "+formatPath("{stream}"), handle)
+		mux.HandleFunc("GET "+formatPath("{stream}/{$}"), handle)
+	}
 	mux.HandleFunc("GET /player/{name}", func(w http.ResponseWriter, request *http.Request) {
 		w.Header().Set("Access-Control-Allow-Origin", "*")
 		if name := request.PathValue("name"); path.Ext(name) == ".js" {
@@ -29,11 +37,11 @@ func AddRoutes(mux *http.ServeMux) {
 	})
 }
 
-func serveWatchPage(w http.ResponseWriter, request *http.Request) {
+func servePage(w http.ResponseWriter, request *http.Request, name string) {
 	if err := segment.ValidateStreamName(request.PathValue("stream")); err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
 	w.Header().Set("Content-Security-Policy", "script-src 'self'; object-src 'none'; base-uri 'none'")
-	serveFile(w, request, "watch.html", "text/html; charset=utf-8")
+	serveFile(w, request, name, "text/html; charset=utf-8")
 }

@@ -137,7 +137,7 @@ type Report struct {
 	AgeSeconds       float64 `json:"age_s"`
 	ViewerCount      int     `json:"viewer_count"`
 	BroadcasterCount int     `json:"broadcaster_count"`
-	EncoderCount     int     `json:"encoder_count"` // RTMP, SRT and POST connections, which cannot be handed off
+	EncoderCount     int     `json:"encoder_count"` // RTMP, SRT, WHIP and POST connections, which cannot be handed off
 	// UnmovableViewerCount is the HLS players that follow no handoff, and so keep a draining relay from sealing.
 	UnmovableViewerCount int     `json:"unmovable_viewer_count,omitempty"`
 	SubscriptionCount    int     `json:"subscription_count"`
@@ -159,7 +159,7 @@ type Report struct {
 func (r *Report) DescribeUnmovableClients() string {
 	var counts []string
 	if r.EncoderCount > 0 {
-		counts = append(counts, fmt.Sprintf("RTMP, SRT or POST encoders: %d", r.EncoderCount))
+		counts = append(counts, fmt.Sprintf("RTMP, SRT, WHIP or POST encoders: %d", r.EncoderCount))
 	}
 	if r.UnmovableViewerCount > 0 {
 		counts = append(counts, fmt.Sprintf("basic HLS players: %d", r.UnmovableViewerCount))

@@ -77,6 +77,7 @@ func (t *Tracker) AnswerHeartbeat(replicated *state.State, role topology.Role, h
 			if heartbeat.Report.Encoders > 0 || heartbeat.Report.CanTranscode {
 				reply.LadderStreams = t.ladderStreams
 			}
+			reply.Audiences = t.countViewers(heartbeat.Report.CountedStreams)
 			reply.Loads = t.SampleLoads(node.Region)
 			reply.Loads.Health = t.assessment.GetHint(&node.Node)
 			reply.Loads.NextCapacityIn, reply.Loads.ClusterTime = t.nextCapacityIn, t.GetClusterTime(now)

@@ -73,7 +73,21 @@ func (t *Tracker) ComputeHeadroom(replicated *state.State, stream string) (headr
 	return headroom
 }
 
-// countAudiences returns protocol.HeartbeatReply.Audiences.
+// countViewers returns protocol.HeartbeatReply.Audiences for a relay.
+func (t *Tracker) countViewers(streams []string) map[string]int {
+	if len(streams) == 0 {
+		return nil
+	}
+	audiences := map[string]int{}
+	for _, stream := range streams {
+		if count := t.streams[stream].ViewerCount; count > 0 {
+			audiences[stream] = int(count)
+		}
+	}
+	return audiences
+}
+
+// countAudiences returns protocol.HeartbeatReply.Audiences for an origin.
 func (t *Tracker) countAudiences(streams []topology.StreamReport) map[string]int {
 	audiences := map[string]int{}
 	for _, report := range streams {

@@ -95,7 +95,8 @@ type HeartbeatReply struct {
 	Certificates string `json:"certificates,omitempty"`
 	// Checkpoint is an encoded topology.Checkpoint, to be merged. It is present if an origin reports an earlier one.
 	Checkpoint json.RawMessage `json:"checkpoint,omitempty"`
-	// Audiences has the viewer count of each watched stream that the heartbeat lists with AwaitsUpgrade.
+	// Audiences has the viewer count of each watched stream that the heartbeat lists with AwaitsUpgrade,
+	// or in CountedStreams.
 	Audiences map[string]int `json:"audiences,omitempty"`
 	// InputlessShows, for an origin, are its shard's streams that have an open show and no input. It answers in
 	// topology.Report.StoredEnds.

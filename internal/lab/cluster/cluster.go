@@ -63,7 +63,7 @@ type Options struct {
 	RaiseNodePriority bool
 	// AddedShardCount of the scenario's last shards are not part of the new cluster, and Start leaves out their origins.
 	AddedShardCount int
-	// EnableRTMP gives owned relays an RTMP listener, and an SRT listener on the UDP port of the same number.
+	// EnableRTMP gives owned relays listeners for RTMP, for SRT on the UDP port of the same number, and for WHIP.
 	EnableRTMP bool
 	// Configure, if set, may change each node's settings before they are written.
 	Configure func(*config.Node)

@@ -25,6 +25,7 @@ const (
 	monitorPortOffset = 2
 	rtmpPortOffset    = 3
 	resumePortOffset  = 4
+	whipPortOffset    = 5
 )
 
 const tokenLifetime = 7 * 24 * time.Hour
@@ -205,6 +206,7 @@ func (c *Cluster) buildConfig(node *Node) config.Node {
 		if c.EnableRTMP && node.Tier != scenario.TierCloud {
 			settings.Relay.RTMPListen = getListenAddress(rtmpPortOffset)
 			settings.Relay.SRTListen = settings.Relay.RTMPListen
+			settings.Relay.WHIPListen = getListenAddress(whipPortOffset)
 		}
 	}
 	if c.Configure != nil {

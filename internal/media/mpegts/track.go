@@ -158,7 +158,7 @@ func (t *track) readAudioFrames() error {
 			t.markLoss()
 			return nil
 		}
-		if frameSize := int(rest[3]&3)<<11 | int(rest[4])<<3 | int(rest[5]>>5); frameSize > len(rest) {
+		if media.GetADTSSize(rest) > len(rest) {
 			break
 		}
 		record, frame, next, err := media.SplitADTS(rest)

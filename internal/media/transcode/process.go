@@ -51,14 +51,20 @@ func buildArguments(plan *Plan, skipCount int) []string {
 		-threads 1 -noautorotate -f flv -i pipe:0 -filter_complex_threads 1 -filter_complex ` + graph + scalers + outputs)
 }
 
+// newCommand gives ffmpeg no secret of the environment, since it decodes a seller's bytes.
+func (p *Pool) newCommand(ctx context.Context, arguments []string) *exec.Cmd {
+	command := exec.CommandContext(ctx, p.ffmpeg, arguments...)
+	command.Env = []string{"PATH=" + os.Getenv("PATH")}
+	if libraryPath := os.Getenv("LD_LIBRARY_PATH"); libraryPath != "" {
+		command.Env = append(command.Env, "LD_LIBRARY_PATH="+libraryPath)
+	}
+	return command
+}
+
 func (p *Pool) launchProcess(ctx context.Context, plan *Plan, skipCount int) (started process, err error) {
-	command := exec.CommandContext(ctx, p.ffmpeg, buildArguments(plan, skipCount)...)
+	command := p.newCommand(ctx, buildArguments(plan, skipCount))
 	var messages tailBuffer
 	command.Stderr = &messages
-	command.Env = []string{"PATH=" + os.Getenv("PATH"), "LD_LIBRARY_PATH=" + os.Getenv("LD_LIBRARY_PATH")} // it decodes a seller's bytes, and needs no secret
-	if os.Getenv("LD_LIBRARY_PATH") == "" {
-		command.Env = command.Env[:1]
-	}
 	defer func() {
 		for index, file := range command.ExtraFiles {
 			file.Close()

@@ -88,7 +88,9 @@ func (a *Adapter) HandleSRT(ctx context.Context, streamKey string, source media.
 func (a *Adapter) publishKey(ctx context.Context, protocol, streamKey string, source media.Source) error {
 	stream, rawQuery, _ := strings.Cut(strings.TrimSpace(streamKey), "?")
 	query, _ := url.ParseQuery(rawQuery) // parseParameters refuses a malformed one
-	return a.publishSource(ctx, protocol, stream, query.Get("token"), rawQuery, source, nil)
+	return a.publishSource(ctx, input{
+		protocol: protocol, stream: stream, token: query.Get("token"), rawQuery: rawQuery, source: source,
+	})
 }
 
 // ServeHTTP publishes the request's body, and answers 204 once all of it is stored.
@@ -98,7 +100,10 @@ func (a *Adapter) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	ctx, controller := context.WithoutCancel(request.Context()), http.NewResponseController(w)
 	controller.SetWriteDeadline(time.Time{})
 	source := newPostSource(request.Body, controller)
-	err := a.publishSource(ctx, "http", request.PathValue("stream"), auth.GetRequestToken(request), request.URL.RawQuery, source, request.Context().Done())
+	err := a.publishSource(ctx, input{
+		protocol: "http", stream: request.PathValue("stream"), token: auth.GetRequestToken(request),
+		rawQuery: request.URL.RawQuery, source: source, senderDone: request.Context().Done(),
+	})
 	controller.SetWriteDeadline(time.Now().Add(postIdleTimeout))
 	if err == nil {
 		w.WriteHeader(http.StatusNoContent)
@@ -184,9 +189,18 @@ func (a *Adapter) removeConnection(stream string) {
 	}
 }
 
+// input is an encoder that asks to publish.
+type input struct {
+	protocol, stream, token, rawQuery string
+	source                            media.Source
+	senderDone                        <-chan struct{}             // see Options.senderDone
+	onEvent                           func(client.PublisherEvent) // may be nil
+}
+
 // publishSource quotes nothing of a request until its token is verified:
 // a seller may have pasted the token in place of the stream name.
-func (a *Adapter) publishSource(ctx context.Context, protocol, stream, token, rawQuery string, source media.Source, senderDone <-chan struct{}) error {
+func (a *Adapter) publishSource(ctx context.Context, in input) error {
+	protocol, stream, token := in.protocol, in.stream, in.token
 	if segment.ValidateStreamName(stream) != nil || token == "" {
 		const message = "expected a stream name and a publish token, as in STREAM?token=TOKEN"
 		diagnosis.LogRefusal(a.Logger, protocol, "(malformed key)", message)
@@ -216,11 +230,14 @@ func (a *Adapter) publishSource(ctx context.Context, protocol, stream, token, ra
 	options := Options{Publisher: a.Publisher, LimitsWait: true, Metrics: a.Metrics, Ladders: a.Ladders, Logger: a.Logger.With("protocol", protocol)}
 	// The answer to a POST says that its body is stored.
 	options.StopWindow, options.ConfirmsStorage = cmp.Or(a.StopWindow, DefaultStopWindow), protocol == "http"
-	options.senderDone, options.stops, options.isShuttingDown = senderDone, stops, &a.isShuttingDown
+	options.senderDone, options.stops, options.isShuttingDown = in.senderDone, stops, &a.isShuttingDown
 	options.spool = a.spool
+	if in.onEvent != nil {
+		options.Publisher.OnEvent = in.onEvent
+	}
 	options.Publisher.Stream, options.Publisher.Token = stream, token
-	if options.Bitrates, options.Publisher.AcceptLower, err = parseParameters(rawQuery); err == nil {
-		err = publishThrough(ctx, source, options, a.open)
+	if options.Bitrates, options.Publisher.AcceptLower, err = parseParameters(in.rawQuery); err == nil {
+		err = publishThrough(ctx, in.source, options, a.open)
 	}
 	options.Logger.Info("encoder left", "stream", stream, "error", err)
 	return err
