@@ -95,7 +95,7 @@ test-mutations: ## Check that the deterministic simulator fails when a mechanism
 bench-cdn: ## Measure the relays' load and the viewers' stalls behind nginx as the CDN; needs eight idle cores
 	go test -v -count $(COUNT) -parallel 1 -tags video ./test/cdn -timed -segments 60
 
-bench-ingest: build ## Measure sellers per relay core, by RTMP and natively, beside nginx's RTMP module
+bench-ingest: build ## Measure sellers per relay core, by each protocol, beside nginx's RTMP module and MediaMTX
 	go run ./bench/ingest $(ARGS)
 
 bench-ladder: ## Measure reach with and without transcoding, and the delay that it adds to the source; needs ffmpeg

@@ -1,9 +1,10 @@
 //go:build linux
 
-// Command ingest measures the CPU time that a seller costs a relay, by RTMP and by the native protocol, beside
-// nginx's RTMP module pushing to two upstreams. The server under test has one core to itself.
+// Command ingest measures the CPU time and the memory that a seller costs a relay: by RTMP and by the native protocol
+// beside nginx's RTMP module pushing to two upstreams, and by WHIP and SRT beside MediaMTX. The server under test has
+// one core to itself.
 //
-// The relay encrypts and checksums what it forwards to both halls, and nginx pushes plaintext.
+// The relay encrypts and checksums what it forwards to both halls. nginx pushes plaintext, and MediaMTX forwards nothing.
 package main
 
 import (
@@ -11,15 +12,17 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"maps"
+	"net"
 	"os"
 	"os/exec"
 	"os/signal"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/vokalo-live/vokalo/internal/resource"
@@ -34,31 +37,38 @@ const (
 
 type benchmark struct {
 	executable, nginxModule string
+	whipFFmpeg, mediaMTX    string
+	opusClipPath            string
 	sellerCount, runCount   int
 	duration                time.Duration
 	directory, clipPath     string // on tmpfs
 	serverCore              int
 }
 
-// server is a running relay or nginx, with its sellers.
+// server is a running relay, nginx or MediaMTX, with its sellers.
 type server struct {
-	processID int
-	originIDs []int // process IDs
+	processID  int
+	originIDs  []int // process IDs
+	idleMemory int   // resident bytes before the first seller
 	// getCarried returns the stream-seconds that have reached both upstreams.
 	getCarried func() (float64, error)
 }
 
-// result is CPU microseconds per stream-second.
-type result struct{ server, origin float64 }
+type starter func(context.Context, *cleanups) (*server, error)
+
+// result is CPU microseconds per stream-second, and the server's resident bytes per seller.
+type result struct{ server, origin, memory float64 }
 
 func main() {
 	var b benchmark
 	flag.StringVar(&b.executable, "binary", "bin/vokalo", "the vokalo binary")
 	flag.StringVar(&b.nginxModule, "nginx-module", "/usr/lib/nginx/modules/ngx_rtmp_module.so", "nginx's RTMP module")
+	flag.StringVar(&b.whipFFmpeg, "whip-ffmpeg", "ffmpeg", "ffmpeg 8 or later, for the WHIP sellers")
+	flag.StringVar(&b.mediaMTX, "mediamtx", "mediamtx", "the MediaMTX binary")
 	flag.IntVar(&b.sellerCount, "sellers", 100, "number of sellers")
 	flag.IntVar(&b.runCount, "runs", 3, "runs of each case, which alternate")
 	flag.DurationVar(&b.duration, "duration", 10*time.Second, "length of one measurement")
-	cases := flag.String("cases", "rtmp,nginx,native", "the cases to run")
+	cases := flag.String("cases", "rtmp,nginx,native,whip,mediamtx-whip,srt,mediamtx-srt", "the cases to run")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	defer stop()
@@ -73,27 +83,32 @@ func (b *benchmark) run(ctx context.Context, cases []string) (err error) {
 		return err
 	}
 	defer os.RemoveAll(b.directory)
-	if err := cmp.Or(b.reserveCore(), b.encodeClip(ctx)); err != nil {
+	if err := cmp.Or(b.reserveCore(), b.encodeClips(ctx)); err != nil {
 		return err
 	}
-	starters := map[string]func(context.Context, *cleanups) (*server, error){"rtmp": b.startRTMPRelay, "native": b.startNativeRelay, "nginx": b.startNginx}
+	starters := map[string]starter{
+		"rtmp": b.startRelay("rtmp"), "whip": b.startRelay("whip"), "srt": b.startRelay("srt"), "native": b.startNativeRelay,
+		"nginx": b.startNginx, "mediamtx-whip": b.startMediaMTX("whip"), "mediamtx-srt": b.startMediaMTX("srt"),
+	}
 	costs := map[string][]float64{}
 	for run := range b.runCount {
 		for _, name := range cases {
 			if starters[name] == nil {
-				return fmt.Errorf("-cases has %q, expected rtmp, nginx or native", name)
+				return fmt.Errorf("-cases has %q, expected one of %v", name, slices.Sorted(maps.Keys(starters)))
 			}
 			measured, err := b.measure(ctx, starters[name])
 			if err != nil {
 				return fmt.Errorf("%s: %w", name, err)
 			}
 			costs[name] = append(costs[name], measured.server)
-			fmt.Printf("run=%d case=%s us_per_stream_second=%.0f sellers_per_core=%.0f origin_us_per_stream_second=%.0f\n", run+1, name, measured.server, 1e6/measured.server, measured.origin)
+			fmt.Printf("run=%d case=%s us_per_stream_second=%.0f sellers_per_core=%.0f kb_per_seller=%.0f", run+1, name,
+				measured.server, 1e6/measured.server, measured.memory/1000)
+			fmt.Printf(" origin_us_per_stream_second=%.0f\n", measured.origin)
 		}
 	}
-	for _, name := range []string{"native", "rtmp"} {
-		if costs[name] != nil && costs["nginx"] != nil {
-			fmt.Printf("%s_sellers_per_core_vs_nginx=%.2f\n", name, getMedian(costs["nginx"])/getMedian(costs[name]))
+	for _, pair := range [][2]string{{"native", "nginx"}, {"rtmp", "nginx"}, {"whip", "mediamtx-whip"}, {"srt", "mediamtx-srt"}} {
+		if own, peer := costs[pair[0]], costs[pair[1]]; own != nil && peer != nil {
+			fmt.Printf("%s_sellers_per_core_vs_%s=%.2f\n", pair[0], pair[1], getMedian(peer)/getMedian(own))
 		}
 	}
 	return nil
@@ -126,16 +141,6 @@ func (b *benchmark) pinCommand(command *exec.Cmd) (err error) {
 	return err
 }
 
-func (b *benchmark) encodeClip(ctx context.Context) error {
-	b.clipPath = filepath.Join(b.directory, "clip.flv")
-	arguments := fmt.Sprintf("-v error -f lavfi -i testsrc2=s=1280x720:r=30:d=10 -f lavfi -i anoisesrc=r=48000:d=10 -c:v libx264 -preset veryfast "+
-		"-b:v %[1]d -minrate %[1]d -maxrate %[1]d -bufsize %[1]d -x264-params nal-hrd=cbr -bf 0 -g 60 -sc_threshold 0 -pix_fmt yuv420p -c:a aac -b:a %d", videoBitrate, audioBitrate)
-	if output, err := exec.CommandContext(ctx, "ffmpeg", append(strings.Fields(arguments), b.clipPath)...).CombinedOutput(); err != nil {
-		return fmt.Errorf("encode the clip: %w: %s", err, output)
-	}
-	return nil
-}
-
 // cleanups holds what ends a run, in the order of starting.
 type cleanups []func()
 
@@ -156,22 +161,29 @@ func (c *cleanups) startProcess(command *exec.Cmd) error {
 	return nil
 }
 
-// startEncoders starts one ffmpeg for each seller, spread over a second. getURL takes a stream's name.
-func (b *benchmark) startEncoders(c *cleanups, getURL func(stream string) string) error {
-	for index := range b.sellerCount {
-		command := exec.Command("ffmpeg", "-v", "error", "-nostdin", "-re", "-stream_loop", "-1", "-i", b.clipPath, "-c", "copy", "-f", "flv", getURL(formatStream(index)))
-		command.Stderr = os.Stderr
-		if err := c.startProcess(command); err != nil {
-			return err
+// findFreeAddresses returns count loopback addresses whose TCP ports are free.
+func findFreeAddresses(count int) (addresses []string, err error) {
+	for range count {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			return nil, err
 		}
-		time.Sleep(time.Second / time.Duration(b.sellerCount))
+		defer listener.Close()
+		addresses = append(addresses, listener.Addr().String())
 	}
-	return nil
+	return addresses, nil
 }
 
-func formatStream(index int) string { return "seller-" + strconv.Itoa(index) }
+func readResidentSize(processID int) (int, error) {
+	process, err := procfs.NewProc(processID)
+	if err != nil {
+		return 0, err
+	}
+	stat, err := process.Stat()
+	return stat.ResidentMemory(), err
+}
 
-func (b *benchmark) measure(ctx context.Context, start func(context.Context, *cleanups) (*server, error)) (result, error) {
+func (b *benchmark) measure(ctx context.Context, start starter) (result, error) {
 	var c cleanups
 	defer c.run()
 	s, err := start(ctx, &c)
@@ -199,5 +211,10 @@ func (b *benchmark) measure(ctx context.Context, start func(context.Context, *cl
 	if share := (carried[1] - carried[0]) / offered; share < minCarriedShare {
 		return result{}, fmt.Errorf("%.2f of the sellers' media reached both upstreams, expected at least %.2f", share, minCarriedShare)
 	}
-	return result{float64((serverTimes[1] - serverTimes[0]).Microseconds()) / offered, float64((originTimes[1] - originTimes[0]).Microseconds()) / offered}, nil
+	memory, err := readResidentSize(s.processID)
+	return result{
+		server: float64((serverTimes[1] - serverTimes[0]).Microseconds()) / offered,
+		origin: float64((originTimes[1] - originTimes[0]).Microseconds()) / offered,
+		memory: float64(memory-s.idleMemory) / float64(b.sellerCount),
+	}, err
 }

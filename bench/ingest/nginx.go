@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -27,14 +26,9 @@ const (
 var receivedPattern = regexp.MustCompile(`<bytes_in>(\d+)</bytes_in>`)
 
 func (b *benchmark) startNginx(_ context.Context, c *cleanups) (*server, error) {
-	var addresses [3]string
-	for index := range addresses {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			return nil, err
-		}
-		addresses[index] = listener.Addr().String()
-		listener.Close()
+	addresses, err := findFreeAddresses(3)
+	if err != nil {
+		return nil, err
 	}
 	serverAddress, upstreamAddress, statusAddress := addresses[0], addresses[1], addresses[2]
 	newCommand := func(name, settings string) (*exec.Cmd, error) {
@@ -53,5 +47,7 @@ func (b *benchmark) startNginx(_ context.Context, c *cleanups) (*server, error) 
 		size, err := fetchNumber("http://"+statusAddress, receivedPattern)
 		return 8 * size / (2 * (videoBitrate + audioBitrate)), err
 	}}
-	return s, b.startEncoders(c, func(stream string) string { return fmt.Sprintf("rtmp://%s/live/%s", serverAddress, stream) })
+	return s, b.startEncoders(c, s, func(stream string) []string {
+		return b.listRTMPArguments(fmt.Sprintf("rtmp://%s/live/%s", serverAddress, stream))
+	})
 }

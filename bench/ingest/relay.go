@@ -19,6 +19,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/lab/cluster"
 	"github.com/vokalo-live/vokalo/internal/lab/cluster/network"
 	"github.com/vokalo-live/vokalo/internal/lab/scenario"
+	"github.com/vokalo-live/vokalo/internal/relay/whip"
 )
 
 const (
@@ -120,17 +121,32 @@ func fetchNumber(url string, pattern *regexp.Regexp) (float64, error) {
 	return strconv.ParseFloat(string(match[1]), 64)
 }
 
-func (b *benchmark) startRTMPRelay(ctx context.Context, c *cleanups) (*server, error) {
-	local, s, token, err := b.startCluster(ctx, c)
-	if err != nil {
-		return nil, err
+// startRelay takes the sellers by protocol, which is "rtmp", "srt" or "whip".
+func (b *benchmark) startRelay(protocol string) starter {
+	return func(ctx context.Context, c *cleanups) (*server, error) {
+		local, s, token, err := b.startCluster(ctx, c)
+		if err != nil {
+			return nil, err
+		}
+		address := local.ListAddresses(scenario.TierCentral, cluster.GetRTMPAddress)[0]
+		publicURL := local.ListAddresses(scenario.TierCentral, cluster.GetPublicURL)[0]
+		return s, b.startEncoders(c, s, func(stream string) []string {
+			switch protocol {
+			case "whip":
+				return b.listWHIPArguments(publicURL + whip.FormatPath(stream) + "?token=" + token)
+			case "srt":
+				return b.listSRTArguments(address, stream+"?token="+token)
+			}
+			return b.listRTMPArguments(fmt.Sprintf("rtmp://%s/live/%s?token=%s", address, stream, token))
+		})
 	}
-	address := local.ListAddresses(scenario.TierCentral, cluster.GetRTMPAddress)[0]
-	return s, b.startEncoders(c, func(stream string) string { return fmt.Sprintf("rtmp://%s/live/%s?token=%s", address, stream, token) })
 }
 
 func (b *benchmark) startNativeRelay(ctx context.Context, c *cleanups) (*server, error) {
 	local, s, token, err := b.startCluster(ctx, c)
+	if err == nil {
+		s.idleMemory, err = readResidentSize(s.processID)
+	}
 	for index := 0; index < b.sellerCount && err == nil; index++ {
 		var publisher *client.Publisher
 		publisher, err = client.OpenPublisher(ctx, client.PublisherOptions{
