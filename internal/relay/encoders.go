@@ -53,12 +53,13 @@ func (r *relay) serveEncoders(ctx context.Context, node config.Node, mux *http.S
 		entry := r.Admission.OpenBacklog(time.Now(), stream)
 		return func() { r.Admission.Release(entry) }
 	})
+	r.serveRTMPServers(settings, mux)
 	mux.Handle("POST "+encoder.PostPath, adapter)
 	mux.Handle("PUT "+encoder.PostPath, adapter)
 	for _, endpoint := range []struct {
 		address string
-		secure  bool
-	}{{settings.RTMPListen, false}, {settings.RTMPSListen, true}} {
+		scheme  string
+	}{{settings.RTMPListen, "rtmp"}, {settings.RTMPSListen, "rtmps"}} {
 		if endpoint.address == "" {
 			continue
 		}
@@ -66,7 +67,7 @@ func (r *relay) serveEncoders(ctx context.Context, node config.Node, mux *http.S
 		if err != nil {
 			return err
 		}
-		if endpoint.secure {
+		if endpoint.scheme == "rtmps" {
 			tlsConfig, err := httpserver.NewTLSConfig(settings.TLS, r.logger)
 			if err != nil {
 				listener.Close()
@@ -78,7 +79,7 @@ func (r *relay) serveEncoders(ctx context.Context, node config.Node, mux *http.S
 		} else if listener, err = r.public.ListenPlain(listener.(*net.TCPListener)); err != nil {
 			return err
 		}
-		go rtmp.Serve(ctx, listener, adapter.HandleRTMP, r.logger)
+		go rtmp.Serve(ctx, listener, r.addReconnectRequests(endpoint.scheme, adapter.HandleRTMP), r.logger)
 	}
 	if settings.SRTListen != "" {
 		server, err := srt.Listen(settings.SRTListen, settings.SRTPassphrase, r.logger)

@@ -52,7 +52,7 @@ func (c *connection) answerCommand(request command) error {
 	var err error
 	switch request.name {
 	case "connect":
-		c.application = getApplication(request)
+		c.application, c.offersReconnect = getApplication(request), offersReconnect(request)
 		return c.acceptConnect(request.transactionID)
 	case "publish", "play", "_result", "_error", "onStatus":
 		return nil
@@ -75,15 +75,14 @@ func (c *connection) answerCommand(request command) error {
 }
 
 func (c *connection) acceptConnect(transactionID float64) error {
-	const limitTypeDynamic, capabilityMultitrack, capabilityModEx = 2, 2, 4
+	const limitTypeDynamic = 2
 	control := appendControl(appendControl(nil, typeWindowSize, windowSize), typeSetPeerBandwidth, windowSize, limitTypeDynamic)
 	c.chunkSize = announcedChunkSize
 	if _, err := c.transport.Write(appendControl(control, typeSetChunkSize, announcedChunkSize)); err != nil {
 		return err
 	}
-	properties := amf0.Object{{Key: "capabilities", Value: 31.0}, {Key: "capsEx", Value: float64(capabilityMultitrack | capabilityModEx)}}
 	status := append(newStatus("status", "NetConnection.Connect.Success", "Connected."), amf0.ObjectEntry{Key: "objectEncoding", Value: 0.0})
-	return c.sendCommand(0, "_result", transactionID, properties, status)
+	return c.sendCommand(0, "_result", transactionID, listCapabilities(), status)
 }
 
 func (c *connection) acceptPublish() error {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/media"
@@ -32,10 +33,11 @@ type connection struct {
 	transport io.ReadWriter
 	messages  *messageReader
 	demultiplexer
-	limits       inputLimits
-	application  string // of the connect command; it may hold a token
-	isPublishing bool
-	chunkSize    int // of outgoing messages
+	limits          inputLimits
+	application     string // of the connect command; it may hold a token
+	offersReconnect bool
+	isPublishing    bool
+	chunkSize       int // of outgoing messages
 
 	receivedSize, acknowledgedSize, peerWindowSize uint32
 }
@@ -145,6 +147,7 @@ type publication struct {
 	onAccept, onUnpublish func()
 	deferrer              rawio.Deferrer // may be nil
 
+	nextServer                atomic.Pointer[string] // see GetReconnecter
 	isAccepted, isUnpublished bool
 	nextSample                int // index into connection.samples
 }
@@ -168,6 +171,11 @@ func (p *publication) ReadSample() (media.Sample, error) {
 		c.messages.source = bufio.NewReaderSize(c.messages.source, mediaBufferSize)
 		p.onAccept()
 		if err := c.acceptPublish(); err != nil {
+			return media.Sample{}, err
+		}
+	}
+	if p.nextServer.Load() != nil {
+		if err := c.sendReconnectRequest(*p.nextServer.Swap(nil)); err != nil {
 			return media.Sample{}, err
 		}
 	}
