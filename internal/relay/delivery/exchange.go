@@ -289,7 +289,7 @@ func (x *Exchange) takeBody(limit int) []byte {
 	if isLive {
 		w.RecordWriteLag(w.now.Sub(x.queuedAt))
 		x.markResponse(len(piece) == len(x.body))
-	} else if len(x.body) >= largeMediaSize {
+	} else if len(x.body) > initialWindowSize {
 		x.connection.tuneSocket()
 	}
 	x.queuedAt = w.now

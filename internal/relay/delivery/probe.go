@@ -29,11 +29,6 @@ const (
 	sparseProbeCount = 200
 	// stallTimeout closes a client that is reachable but has read nothing for this long. It can resume.
 	stallTimeout = time.Minute
-	// largeMediaSize needs several round trips, so that congestion control matters.
-	largeMediaSize = 64 << 10
-	// BBR starts again, at most once in restartInterval, if it paces below minPacedShare of the rate that a part needs.
-	restartInterval = time.Second
-	minPacedShare   = 0.75
 	// A response of a part counts as the last of a segment once the previous such part is partsSampleTime old.
 	partsSampleTime = timing.NominalSegmentDuration * 9 / 10
 )
@@ -43,7 +38,8 @@ const (
 type probe struct {
 	mediaAt      time.Time // when the latest segment or part was written
 	segmentAt    time.Time // when the latest segment was written
-	restartedAt  time.Time // see Exchange.needsRestart
+	tunedAt      time.Time // when congestion control last started
+	restartedAt  time.Time // see Connection.needsRestart
 	dueAt        time.Time // zero if no probe is due
 	progressAt   time.Time // when the backlog was last empty or shrank
 	openSize     int       // written since the latest segment
@@ -65,6 +61,7 @@ type probe struct {
 
 // Media describes live media to the connection's probe.
 type Media struct {
+	// Size may be 0 for a later part of a segment, since the first one with its keyframe needs the highest rate.
 	Size        int
 	IsPart      bool
 	EndsSegment bool
@@ -76,10 +73,8 @@ func (x *Exchange) MarkMedia(media Media) {
 	c := x.connection
 	p, now := &c.probe, c.worker.now
 	p.mediaAt = now
+	c.tuneForMedia(media)
 	p.hasParts = media.IsPart
-	if media.IsPart || media.Size >= largeMediaSize {
-		c.tuneSocket()
-	}
 	if !media.EndsSegment {
 		return
 	}
@@ -97,35 +92,8 @@ func (x *Exchange) markResponse(isLastPiece bool) {
 	c := x.connection
 	isPart := x.class == ClassPart
 	endsSegment := isLastPiece && (!isPart || c.worker.now.Sub(c.probe.segmentAt) >= partsSampleTime)
-	if x.needsRestart() {
-		c.probe.restartedAt = c.worker.now
-		c.isTuned = false
-	}
 	requestedAt := x.deadline.Add(-slackByClass[x.class])
 	x.MarkMedia(Media{Size: len(x.body), IsPart: isPart, EndsSegment: endsSegment, ArrivedAt: requestedAt})
-}
-
-// pacedSocket is a Socket that knows its pacing rate.
-type pacedSocket interface{ IsPacedBelow(rate float64) bool }
-
-// needsRestart reports whether BBR should forget its estimate before x's response. With one part in each round trip, a
-// few losses can make the estimate a tenth of the path's rate, and it then recovers by a quarter in eight round trips.
-func (x *Exchange) needsRestart() bool {
-	c := x.connection
-	if x.class != ClassPart {
-		return c.probe.hasParts // a player of parts requests a segment when it has fallen behind
-	}
-	socket, isPaced := c.socket.(pacedSocket)
-	neededRate := float64(len(x.body)) / slackByClass[ClassPart].Seconds()
-	isDue := c.worker.now.Sub(c.probe.restartedAt) > restartInterval
-	return isPaced && isDue && socket.IsPacedBelow(minPacedShare*neededRate)
-}
-
-func (c *Connection) tuneSocket() {
-	if !c.isTuned && !c.isClosed() {
-		c.isTuned = true
-		c.socket.TuneForLongPath()
-	}
 }
 
 // recordSegment follows the write that completes a segment.

@@ -29,8 +29,8 @@ type Socket interface {
 	IsPeerUnreachable() bool
 	// IsReceiverFull reports whether the peer's own window, and not the path, holds the backlog back.
 	IsReceiverFull() bool
-	// TuneForLongPath is called when the media is large or prompt enough for congestion control to matter, and again
-	// when that should forget its estimate.
+	// TuneForLongPath is called before live media, or another response that needs several round trips, and again
+	// when congestion control should forget its estimate.
 	TuneForLongPath()
 	// Close ends the connection. With isAbort, it also discards the backlog.
 	Close(isAbort bool)

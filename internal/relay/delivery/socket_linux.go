@@ -1,9 +1,11 @@
 package delivery
 
 import (
+	"math"
 	"time"
 	"unsafe"
 
+	"golang.org/x/sys/cpu"
 	"golang.org/x/sys/unix"
 
 	"github.com/vokalo-live/vokalo/internal/platform/rawio"
@@ -22,6 +24,28 @@ func (s *TCPSocket) IsPacedBelow(rate float64) bool {
 	}
 	info, err := rawio.GetTCPInfo(s.GetDescriptor())
 	return err == nil && float64(info.Pacing_rate) < rate
+}
+
+// MeasurePath implements measuredSocket.
+func (s *TCPSocket) MeasurePath() Path {
+	info, err := rawio.GetTCPInfo(s.GetDescriptor())
+	if err != nil || info.Min_rtt == math.MaxUint32 { // the kernel's value before its first sample
+		return Path{}
+	}
+	return Path{
+		MinRoundTrip: time.Duration(info.Min_rtt) * time.Microsecond,
+		DeliveryRate: float64(info.Delivery_rate), IsSenderLimited: isApplicationLimited(&info),
+	}
+}
+
+// isApplicationLimited returns tcpi_delivery_rate_app_limited, a bit field that unix.TCPInfo leaves as padding. It is
+// the first one of the byte before tcpi_rto.
+func isApplicationLimited(info *unix.TCPInfo) bool {
+	flags := *(*byte)(unsafe.Add(unsafe.Pointer(info), unsafe.Offsetof(info.Rto)-1))
+	if cpu.IsBigEndian {
+		flags >>= 7
+	}
+	return flags&1 != 0
 }
 
 // GetBacklog returns the bytes that the kernel holds unacknowledged.

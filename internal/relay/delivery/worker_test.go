@@ -98,7 +98,7 @@ func TestSocketIsTunedAgainWhenAPlayerOfPartsFallsBehind(t *testing.T) {
 		s.isTuned = false
 		s.pacingRate = step.pacingRate
 		s.send(formatRequest("/media"))
-		r.Do(func() { r.pending[index].Respond(newSizedResponse(largeMediaSize), step.class) })
+		r.Do(func() { r.pending[index].Respond(newSizedResponse(64<<10), step.class) })
 		if r.run(0); s.isTuned != step.isExpected {
 			t.Errorf("at response %d, isTuned is %v", index, s.isTuned)
 		}

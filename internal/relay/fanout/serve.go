@@ -185,6 +185,9 @@ func (w *Worker) appendGap(v *Viewer, buffer []byte, next step) []byte {
 func (w *Worker) advanceViewer(v *Viewer, next step, endPart, size int, now time.Time) {
 	isComplete := v.cursor.advance(next.entry, endPart)
 	v.mediaAt, v.isCatchingUp, v.isPrompt = now, false, false
+	if next.firstPart > 0 {
+		size = 0
+	}
 	v.exchange.MarkMedia(delivery.Media{
 		Size: size, IsPart: v.cursor.hasParts, EndsSegment: isComplete, ArrivedAt: next.entry.ArrivedAt,
 	})

@@ -79,6 +79,9 @@ func (v *Viewer) GetGaps() (count uint32, latest segment.GapReason) { return v.g
 // GetRendition returns the rendition being sent, which an Upgrade does not change at once.
 func (v *Viewer) GetRendition() int { return int(v.group.rendition) }
 
+// MeasurePath describes the path of v's connection.
+func (v *Viewer) MeasurePath() delivery.Path { return v.exchange.MeasurePath() }
+
 // SendRecord queues a control record, to be written between two media records.
 func (v *Viewer) SendRecord(record wire.Message) {
 	if w := v.feed.worker; len(v.records) == 0 {
