@@ -9,6 +9,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
+	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
@@ -31,6 +32,8 @@ type Acceptance struct {
 	Entry     *ledger.Entry
 	Fallbacks []string
 	Resumed   bool
+
+	pathLimit pathLimit // that Requested is within
 }
 
 // Outcome is the answer to a viewer's request. Exactly one field is set.
@@ -59,6 +62,8 @@ type Join struct {
 	StaysAtCDN bool
 	// IsRevocable is admission.ViewerRequest.IsRevocable.
 	IsRevocable bool
+	// Path is that of a native viewer.
+	Path delivery.Path
 
 	reservation     live.Reservation // what it waits for, or has waited for
 	overflowRefusal *wire.Refusal    // set once the viewer is to go to a CDN
@@ -150,6 +155,7 @@ func (c *Core) decide(join *Join, status *wire.Status) Outcome {
 			SessionID: sessionID, Broadcast: join.broadcast,
 			Rendition: decision.Rendition, Requested: query.Requested,
 			Entry: decision.Entry, Fallbacks: c.Admission.PickFallbacks(), Resumed: query.Resume,
+			pathLimit: join.newPathLimit(),
 		}}
 	case admission.Redirect:
 		request.IsDisplaced = query.MayBeLowered // the target may get too few resumes to know the size of the loss
@@ -255,6 +261,7 @@ func (c *Core) checkStatus(join *Join, status *wire.Status) Outcome {
 		query.Cost, query.Rates = join.Price(join.broadcast.Renditions)
 		return Outcome{}
 	}
+	join.limitToPath()
 	query.Cost = ledger.Cost{Kind: ledger.KindViewer, IsLowered: join.isLowered && request.AcceptLower}
 	if request.Parts {
 		query.Cost.WriteRate = partWriteRate

@@ -15,6 +15,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/diagnosis"
 	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
+	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 	"github.com/vokalo-live/vokalo/internal/relay/edge"
 	"github.com/vokalo-live/vokalo/internal/relay/fanout"
 	"github.com/vokalo-live/vokalo/internal/relay/ledger"
@@ -31,12 +32,14 @@ var liveStatus = wire.Status{State: wire.StateLive, Broadcast: segment.Broadcast
 type testViewer struct {
 	*edge.Session
 	rendition int
+	path      delivery.Path
 	records   []wire.Session
 	handoffs  []wire.Handoff
 }
 
-func (v *testViewer) GetRendition() int      { return v.rendition }
-func (v *testViewer) HasUnsentRecords() bool { return false }
+func (v *testViewer) GetRendition() int          { return v.rendition }
+func (v *testViewer) HasUnsentRecords() bool     { return false }
+func (v *testViewer) MeasurePath() delivery.Path { return v.path }
 
 func (v *testViewer) Upgrade(rendition uint8)      { v.rendition = int(rendition) }
 func (v *testViewer) Move(rendition uint8)         { v.rendition = int(rendition) }
@@ -62,6 +65,7 @@ type testCore struct {
 	needsReservations bool
 	evidence          ledger.Evidence
 	sessionID         uint64
+	path              delivery.Path // of the next viewer
 }
 
 func (c *testCore) IsIsolated() bool            { return c.isIsolated }
@@ -106,7 +110,7 @@ func (c *testCore) setPeer(id string, free float64) {
 
 // join returns nil and the outcome unless the viewer is admitted.
 func (c *testCore) join(request wire.WatchRequest) (*testViewer, edge.Outcome) {
-	outcome := c.Decide(&edge.Join{Request: &request}, liveStatus)
+	outcome := c.Decide(&edge.Join{Request: &request, Path: c.path}, liveStatus)
 	if outcome.Acceptance == nil {
 		return nil, outcome
 	}

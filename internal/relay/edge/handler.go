@@ -34,7 +34,8 @@ func (e *Edge) ServeViewer(x *delivery.Exchange) bool {
 		e.answerViewer(x, &request, refuse(wire.CodeBadRequest, 0, "%v", err))
 		return true
 	}
-	e.AdmitJoin(x, &Join{Request: &request}, func(outcome Outcome) { e.answerViewer(x, &request, outcome) })
+	join := &Join{Request: &request, Path: x.MeasurePath()}
+	e.AdmitJoin(x, join, func(outcome Outcome) { e.answerViewer(x, &request, outcome) })
 	return true
 }
 

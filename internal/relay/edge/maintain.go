@@ -41,11 +41,13 @@ func (c *Core) UpgradeViewers() {
 	})
 }
 
-// RefreshSessions renews tickets before they expire, and fallbacks that have left the cluster.
+// RefreshSessions renews tickets before they expire, and fallbacks that have left the cluster. It also measures the
+// paths that limit a rendition.
 func (c *Core) RefreshSessions() {
 	c.runOnPartitions(func(p *partition) {
 		now, adjustedAt, count := c.now(), c.Keys.TicketClock.GetAdjustmentTime(), 0
 		for _, s := range p.sessions {
+			s.reviewPath(now)
 			// Renewals are spread by session, so that viewers that joined together are not renewed together.
 			renewAfter := auth.TicketLifetime/4 + time.Duration(s.id>>8)%(auth.TicketLifetime/4)
 			isTicketOld := now.Sub(s.recordAt) > renewAfter || s.recordAt.Before(adjustedAt)

@@ -19,6 +19,7 @@ import (
 type Connection interface {
 	GetRendition() int
 	HasUnsentRecords() bool
+	MeasurePath() delivery.Path
 	SendRecord(wire.Message)
 	CloseWithRecord(wire.Message)
 	Upgrade(rendition uint8)
@@ -42,6 +43,9 @@ type Session struct {
 	broadcast            segment.Broadcast
 	rendition, requested int
 	entry                *ledger.Entry
+	// preferred is the index of requestedName. requested is lower while pathLimit excludes that.
+	preferred int
+	pathLimit pathLimit
 
 	fallbacks    []string
 	recordAt     time.Time // of the latest session record
@@ -67,6 +71,7 @@ func (c *Core) OpenSession(request *wire.WatchRequest, acceptance *Acceptance) (
 		stream: strings.Clone(request.Stream), requestedName: strings.Clone(request.Rendition),
 		broadcast: acceptance.Broadcast, rendition: acceptance.Rendition, requested: acceptance.Requested,
 		entry: acceptance.Entry, fallbacks: acceptance.Fallbacks,
+		preferred: resolveRendition(&acceptance.Broadcast, request.Rendition), pathLimit: acceptance.pathLimit,
 		acceptsLower: request.AcceptLower, hasParts: request.Parts,
 		startedAt: c.now(), isResumed: acceptance.Resumed,
 	}
@@ -166,8 +171,9 @@ func (s *Session) HandleBroadcast(_ *fanout.Viewer, broadcast *segment.Broadcast
 	if broadcast.Epoch <= s.broadcast.Epoch {
 		return
 	}
-	previous, requested := s.rendition, resolveRendition(broadcast, s.requestedName)
-	highest := min(broadcast.FindSuccessor(s.broadcast.Renditions[previous]), requested)
+	previous, preferred := s.rendition, resolveRendition(broadcast, s.requestedName)
+	highest := min(broadcast.FindSuccessor(s.broadcast.Renditions[previous]), preferred)
+	requested := s.pathLimit.findCeiling(broadcast.Renditions, preferred, highest)
 	lowest := highest
 	if s.acceptsLower {
 		lowest = 0
@@ -178,7 +184,7 @@ func (s *Session) HandleBroadcast(_ *fanout.Viewer, broadcast *segment.Broadcast
 		return
 	}
 	s.broadcast = *broadcast
-	s.rendition, s.requested = rendition, requested
+	s.rendition, s.requested, s.preferred = rendition, requested, preferred
 	if rendition != previous {
 		s.connection.Move(uint8(rendition))
 	}
