@@ -37,10 +37,15 @@ func NewViewer(options ViewerOptions) (*Viewer, error) {
 	v := &Viewer{driver: viewerDriver{dialer: newViewerDialer(options.Dial, options.TLSConfig), inputs: make(chan viewerInput)}, start: time.Now()}
 	v.driver.discoverer = discoverer{dialer: v.driver.dialer, entries: options.Entries, backupEntries: options.BackupEntries}
 	v.queue.hasParts, v.queue.startDiscovery = options.Parts, v.driver.startDiscovery
-	v.machine = playback.NewMachine(playback.Config{Entries: options.Entries, Discovered: v.driver.discoverer.getDiscovered, Seed: rand.Uint64(), Request: wire.WatchRequest{
-		Stream: options.Stream, Rendition: options.Rendition, AcceptLower: options.AcceptLower,
-		Pinned: options.Pinned, Token: options.Token, After: options.After, Parts: options.Parts,
-	}}, &v.driver, &v.queue)
+	config := playback.Config{
+		Entries: options.Entries, Discovered: v.driver.discoverer.getDiscovered, Seed: rand.Uint64(),
+		StepsDown: options.AcceptLower,
+		Request: wire.WatchRequest{
+			Stream: options.Stream, Rendition: options.Rendition, AcceptLower: options.AcceptLower,
+			Pinned: options.Pinned, Token: options.Token, After: options.After, Parts: options.Parts,
+		},
+	}
+	v.machine = playback.NewMachine(config, &v.driver, &v.queue)
 	return v, nil
 }
 

@@ -32,7 +32,8 @@ type ViewerOptions struct {
 
 	// Rendition is a rendition's name. Empty means the highest.
 	Rendition string
-	// AcceptLower lets a full cluster start the viewer lower and upgrade it later.
+	// AcceptLower lets a full cluster or a long path start the viewer lower and upgrade it later. The viewer then also
+	// steps down while its own path is too slow, and up again; see ViewerEvent.Rendition.
 	AcceptLower bool
 	// Parts adds ViewerPart events, which deliver media about a second sooner than ViewerSegment.
 	Parts bool

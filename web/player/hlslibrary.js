@@ -94,6 +94,7 @@ export class LibraryPlayback {
     this.#context = context;
     this.#session = session;
     this.#pacer = new Pacer(video, cues, signal);
+    stepDown.limitStart(session.startBitrate);
     this.#variant = stepDown.chooseIndex(session.variants);
     const hls = new library({
       loader: createLoaderClass((request, loadSignal) => this.#prepareResource(request, loadSignal)),
@@ -245,6 +246,7 @@ export class LibraryPlayback {
     const startedAt = performance.now();
     const body = await this.#loadMedia(variant, name, signal);
     const { duration } = part ?? frag;
+    stepDown.setRoundTrip(part ? 0 : this.#session.minRoundTripMs / 1000);
     stepDown.recordMedia(body.byteLength, duration);
     const loadSeconds = (performance.now() - startedAt) / 1000;
     this.#parts.recordLoad(Boolean(part), duration, loadSeconds, this.#session.roundTripMs / 1000);

@@ -50,8 +50,11 @@ export class SessionError extends Error {
 
 export class HlsSession {
   variants;
+  startBitrate;
   /** The smoothed time until the head of a response that does not block. */
   roundTripMs = 0;
+  /** The shortest such time, or 0 before the first. */
+  minRoundTripMs = 0;
   #listener;
   #pathways;
   /** Pathway IDs in the order to try them, the current one first. */
@@ -74,8 +77,9 @@ export class HlsSession {
    * @param {SessionListener} listener
    */
   constructor(text, url, listener) {
-    const { variants, pathways, steeringUrl } = parseMultivariant(text, url);
+    const { variants, pathways, steeringUrl, startBitrate } = parseMultivariant(text, url);
     this.variants = variants;
+    this.startBitrate = startBitrate;
     this.#listener = listener;
     this.#pathways = pathways;
     this.#order = [...pathways.keys()];
@@ -246,7 +250,9 @@ export class HlsSession {
       if (answer.candidate !== currentId) {
         this.#moveTo(answer.candidate, steeredIds.includes(answer.candidate));
       } else if (this.#hasListed) {
-        this.roundTripMs += ROUND_TRIP_GAIN * (performance.now() - startedAt - this.roundTripMs);
+        const elapsedMs = performance.now() - startedAt;
+        this.roundTripMs += ROUND_TRIP_GAIN * (elapsedMs - this.roundTripMs);
+        this.minRoundTripMs = Math.min(this.minRoundTripMs || Infinity, elapsedMs);
       }
       try {
         return await read(answer);

@@ -5,6 +5,7 @@
  * @property {{bitrate: number, stableId: string, attributes: string}[]} variants lowest first, without their pathway
  * @property {Map<string, string[]>} pathways the URL of each variant, by pathway ID; the initial pathway first
  * @property {string} steeringUrl or ""
+ * @property {number} startBitrate the highest that the path suits at first, or Infinity
  *
  * @typedef {object} ListedSegment
  * @property {number} number its media sequence number
@@ -77,6 +78,7 @@ export function parseMultivariant(text, url) {
   if (entries.length === 0) {
     throw new Error("the multivariant playlist has no variant");
   }
+  const startData = text.match(/^#EXT-X-SESSION-DATA:DATA-ID="live\.vokalo\.start-bitrate".*$/m)?.[0] ?? "";
   const initialId = findAttribute(steering, "PATHWAY-ID") || entries[0].pathwayId;
   /** @param {string} id */
   const listEntries = (id) => entries.filter(({ pathwayId }) => pathwayId === id);
@@ -85,6 +87,7 @@ export function parseMultivariant(text, url) {
     variants: listEntries(initialId).map(({ bitrate, stableId, attributes }) => ({ bitrate, stableId, attributes })),
     pathways: new Map(ids.map((id) => [id, listEntries(id).map((entry) => entry.url)])),
     steeringUrl: steering && new URL(findAttribute(steering, "SERVER-URI"), url).href,
+    startBitrate: Number(findAttribute(startData, "VALUE")) || Infinity,
   };
 }
 

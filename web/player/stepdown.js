@@ -2,6 +2,8 @@
 
 const FIRST_HOLD_SECONDS = 30;
 const MAX_HOLD_SECONDS = 480;
+/** Media that is measured before a ceiling from limitStart can rise. */
+const START_HOLD_SECONDS = 4;
 /** Time that reads took beyond the media that they brought. It is well below the buffer of the smooth mode. */
 const MAX_DEFICIT_SECONDS = 0.4;
 /** One long wait may be a brief loss of signal, so it counts for no more than this. */
@@ -9,6 +11,9 @@ const MAX_WAIT_SECONDS = 0.2;
 /** The deficit that each second of media forgives, since small parts arrive in one read and measure nothing. */
 const DEFICIT_DECAY = 0.05;
 const USABLE_SHARE = 0.8;
+/** The round trips that a requested segment costs, for its playlist and for itself, and their limit in its duration. */
+const REQUEST_ROUND_TRIP_COUNT = 2;
+const MAX_REQUEST_SHARE = 0.5;
 /** The time constant of the measured bitrate, and the weight of the declared one, in seconds of media. */
 const BITRATE_WINDOW_SECONDS = 4;
 const DECLARED_WEIGHT_SECONDS = 0.5;
@@ -19,6 +24,8 @@ export class StepDownPolicy {
   #holdSeconds = FIRST_HOLD_SECONDS / 2;
   #remainingHold = 0;
   #declaredBitrate = 0;
+  /** The share of the media's duration in which its requests leave the link idle. */
+  #requestShare = 0;
   /** Decaying sums over recent media. Their ratio is the real bitrate, which a large keyframe hardly changes. */
   #media = { size: 0, duration: 0 };
   /** Sums over the reads since the deficit was 0. */
@@ -28,6 +35,17 @@ export class StepDownPolicy {
 
   get isLowered() {
     return this.#maxBitrate < Infinity;
+  }
+
+  /**
+   * Excludes the renditions above maxBitrate until the link has been measured. It has no effect after a read.
+   * @param {number} maxBitrate
+   */
+  limitStart(maxBitrate) {
+    if (this.#declaredBitrate === 0) {
+      this.#maxBitrate = maxBitrate;
+      this.#remainingHold = START_HOLD_SECONDS;
+    }
   }
 
   /**
@@ -55,12 +73,13 @@ export class StepDownPolicy {
     this.#reads.size += size;
     this.#reads.seconds += waitSeconds;
     const shortage = this.#shortage;
-    shortage.deficit += Math.min(waitSeconds, MAX_WAIT_SECONDS) - (size * this.#media.duration) / this.#media.size;
+    const mediaSeconds = (size * this.#media.duration) / this.#media.size;
+    shortage.deficit += Math.min(waitSeconds, MAX_WAIT_SECONDS) - (1 - this.#requestShare) * mediaSeconds;
     shortage.size += size;
     shortage.seconds += waitSeconds;
     const isSlow = shortage.deficit > maxDeficit;
     if (isSlow) {
-      this.lowerCeiling((USABLE_SHARE * 8 * shortage.size) / shortage.seconds);
+      this.lowerCeiling(this.#getUsableBitrate(shortage));
     }
     if (isSlow || shortage.deficit <= 0) {
       this.#clearShortage();
@@ -94,10 +113,23 @@ export class StepDownPolicy {
     }
     this.#remainingHold -= duration;
     if (this.isLowered && this.#remainingHold <= 0) {
-      const usableBitrate = (USABLE_SHARE * 8 * this.#reads.size) / this.#reads.seconds;
+      const usableBitrate = this.#getUsableBitrate(this.#reads);
       this.#maxBitrate = Math.max(this.#maxBitrate, Number.isNaN(usableBitrate) ? Infinity : usableBitrate);
       this.#startHold();
     }
+  }
+
+  /**
+   * For a player that requests each segment, of about a second.
+   * @param {number} seconds
+   */
+  setRoundTrip(seconds) {
+    this.#requestShare = Math.min(REQUEST_ROUND_TRIP_COUNT * seconds, MAX_REQUEST_SHARE);
+  }
+
+  /** @param {{size: number, seconds: number}} reads */
+  #getUsableBitrate({ size, seconds }) {
+    return (USABLE_SHARE * (1 - this.#requestShare) * 8 * size) / seconds;
   }
 
   #clearShortage() {

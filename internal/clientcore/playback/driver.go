@@ -84,3 +84,9 @@ type PartObserver interface {
 	// checksum. The header has no Payload. OnSegment follows if header.Last is set.
 	OnPart(header *segment.Part, size int)
 }
+
+// ChoiceObserver is implemented by an Observer that needs the decisions of Config.StepsDown.
+type ChoiceObserver interface {
+	// OnChoice reports that the viewer has closed its connection to request the rendition with the given index.
+	OnChoice(rendition int)
+}

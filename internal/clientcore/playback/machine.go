@@ -42,6 +42,8 @@ type Config struct {
 	Request wire.WatchRequest
 	// RetryInterval, if positive, replaces every retry hint.
 	RetryInterval time.Duration
+	// StepsDown lets the viewer request a rendition below that of Request while its path is too slow.
+	StepsDown bool
 	// Seed determines the jitter and the order of entries on retries.
 	Seed uint64
 }
@@ -65,6 +67,7 @@ type Machine struct {
 	lastByteAt time.Duration
 	// lastMediaAt is that of the latest byte of media, or of the accept.
 	lastMediaAt time.Duration
+	silent      silentConnection
 	// unread holds the bytes that followed a handoff record.
 	unread    []byte
 	handoffAt time.Duration
@@ -86,6 +89,7 @@ type Machine struct {
 	latency race.LatencyEstimator
 	hedges  hedgeBudget
 	lag     lagMonitor
+	chooser *renditionChooser // nil without Config.StepsDown
 	// keptRelay has queued the viewer or kept its connection, and is otherwise "". keptCount counts the retries at it.
 	keptRelay string
 	keptCount int
@@ -99,6 +103,9 @@ type Machine struct {
 // NewMachine returns a machine that makes its first attempt in the first Advance.
 func NewMachine(config Config, driver Driver, observer Observer) *Machine {
 	machine := &Machine{driver: driver, observer: observer, config: config, hedges: hedgeBudget{count: initialHedgeCount}}
+	if config.StepsDown {
+		machine.chooser = newRenditionChooser(config.Request.Rendition)
+	}
 	machine.random.Seed(config.Seed, 0x9e3779b97f4a7c15)
 	machine.race.ScheduleRound(0, config.Entries, config.Discovered.List())
 	return machine
@@ -158,7 +165,7 @@ func (m *Machine) Advance(now time.Duration) {
 			m.latency.RecordTimeout(&m.race.Attempts[0].Attempt)
 			m.failAttempt(now, m.race.Attempts[0], race.ErrNoAnswer)
 		} else {
-			m.disconnect(now, ErrSilence)
+			m.handleSilence(now)
 		}
 	}
 	m.advanceRound(now)
@@ -168,6 +175,8 @@ func (m *Machine) Advance(now time.Duration) {
 func (m *Machine) HandleFailure(now time.Duration, connection *Connection, cause error) {
 	switch {
 	case connection.isClosed:
+	case connection == m.silent.connection:
+		m.dropSilent()
 	case connection != m.active:
 		m.failAttempt(now, connection, cause)
 	default:
@@ -179,6 +188,7 @@ func (m *Machine) HandleFailure(now time.Duration, connection *Connection, cause
 // Stop closes every connection. No event follows.
 func (m *Machine) Stop() {
 	m.isFinished = true
+	m.closeSilent()
 	m.closeAttempts()
 	m.closeActive()
 }

@@ -80,9 +80,9 @@ func TestSilenceResumesFromTheLastWholeRecord(t *testing.T) {
 	h.advanceBy(wire.RecordSilenceTimeout - 1)
 	h.expectEvents("gap 8-9")
 	h.advanceBy(1 + 2*HedgeDelay)
-	h.expectOpen("http://f", "http://g", "http://a")
+	h.expectOpen("http://a", "http://f", "http://g", "http://a")
 	expected := wire.WatchRequest{Stream: "star", Ticket: "resume", After: segment.NewSequence(1, 9), Current: 2}
-	if request := h.parseRequest(h.open[1]); request != expected {
+	if request := h.parseRequest(h.open[2]); request != expected {
 		t.Errorf("resume is %+v, expected %+v", request, expected)
 	}
 	h.accept("http://g")
@@ -96,8 +96,9 @@ func TestSilenceBetweenRecordsHasTheLongerTimeout(t *testing.T) {
 	h.send("http://a", encodeGap(8, 9))
 	h.advanceBy(wire.SilenceTimeout - 1)
 	h.expectEvents("gap 8-9")
+	h.expectOpen("http://a")
 	h.advanceBy(1)
-	h.expectEvents("disconnect no byte f")
+	h.expectResumeAfterSilence()
 }
 
 func TestLateWakeUpIsNotSilence(t *testing.T) {
@@ -107,12 +108,13 @@ func TestLateWakeUpIsNotSilence(t *testing.T) {
 	h.send("http://a", encodeSegment(8, 1))
 	h.advanceBy(time.Second)
 	h.expectEvents("segment 8")
+	h.expectOpen("http://a")
 	// A driver that is always late still detects a real silence.
 	for range 2 {
 		h.now += time.Minute
 		h.machine.Advance(h.now)
 	}
-	h.expectEvents("disconnect no byte f")
+	h.expectResumeAfterSilence()
 }
 
 func TestQueuedResumeTriesEveryCandidateFirst(t *testing.T) {

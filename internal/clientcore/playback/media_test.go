@@ -38,7 +38,7 @@ func TestResumeContinuesAfterTheLastCompletePart(t *testing.T) {
 	expected := wire.WatchRequest{
 		Stream: "star", Ticket: "resume", After: segment.NewSequence(1, 9), Current: 1, Parts: true, PartCount: 2, PartChecksum: second.Checksum,
 	}
-	if request := h.parseRequest(h.open[0]); request != expected {
+	if request := h.parseRequest(h.findConnection("http://f")); request != expected {
 		t.Errorf("resume is %+v, expected %+v", request, expected)
 	}
 	if h.accept("http://f"); h.machine.config.Request.Current != 1 {
@@ -52,8 +52,9 @@ func TestSilenceBetweenPartsHasTheShorterTimeout(t *testing.T) {
 	h := startPlayingParts(t)
 	h.advanceBy(timing.PartSilenceTimeout - 1)
 	h.expectEvents()
+	h.expectOpen("http://a")
 	h.advanceBy(1)
-	h.expectEvents("disconnect no byte f")
+	h.expectResumeAfterSilence()
 }
 
 func TestGapEndsAnAbandonedSegment(t *testing.T) {

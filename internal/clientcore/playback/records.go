@@ -11,6 +11,9 @@ import (
 
 // HandleData passes on bytes of a 200 response's body. It does not retain data.
 func (m *Machine) HandleData(now time.Duration, connection *Connection, data []byte) {
+	if connection == m.silent.connection && len(data) > 0 {
+		m.recoverFromSilence(now)
+	}
 	if connection == m.active {
 		if connection.parser.isInBody {
 			m.lag.addTransferTime(now - m.lastByteAt)
@@ -48,7 +51,10 @@ func (m *Machine) handlePiece(now time.Duration, connection *Connection, next pi
 		if err := m.handleMedia(&connection.parser, next); err != nil {
 			return err
 		}
-		m.checkLag(now, connection.parser.media.Duration, next, connection.parser.size)
+		m.chooser.recordPiece(now, &connection.parser, next)
+		if m.followPath(now, next.isComplete && connection.parser.media.Last); !connection.isClosed {
+			m.checkLag(now, connection.parser.media.Duration, next, connection.parser.size)
+		}
 	case wire.TypeGap:
 		gap, err := wire.ParseGap(next.data)
 		if err != nil {
@@ -57,6 +63,8 @@ func (m *Machine) handlePiece(now time.Duration, connection *Connection, next pi
 		m.advanceCursor(gap.Last)
 		m.failureCount = 0
 		m.observer.OnGap(gap)
+		m.chooser.recordGap(now, gap)
+		m.followPath(now, true)
 	case wire.TypeHeartbeat:
 		m.failureCount = 0
 		m.observer.OnHeartbeat(wire.ParseHeartbeat(next.data))
@@ -77,6 +85,7 @@ func (m *Machine) handleSession(now time.Duration, connection *Connection, body 
 	}
 	m.config.Request.Ticket, m.isResuming, connection.sendsParts = session.Ticket, true, session.Parts
 	m.fallbacks = race.FilterAllowedURLs(session.Fallbacks, m.config.Entries[0])
+	m.chooser.setLadder(session.Broadcast.Renditions)
 	// Inside a segment, Current names the rendition of its parts.
 	if request := &m.config.Request; request.PartCount == 0 || (request.After+1).Epoch() < session.Broadcast.Epoch {
 		request.Current = session.Rendition
@@ -85,6 +94,7 @@ func (m *Machine) handleSession(now time.Duration, connection *Connection, body 
 		m.observer.OnSession(&session)
 		return nil
 	}
+	m.dropSilent()
 	// The observer learns of the new connection before the old one closes.
 	m.observer.OnAccept(connection.Relay, &session)
 	m.latency.RecordResponse(now, &connection.Attempt)
@@ -127,7 +137,7 @@ func (m *Machine) startHandoff(now time.Duration, handoff wire.Handoff) {
 // checkLag accounts for a piece of media that lasts duration, and hands the viewer off to a fallback if it is falling behind.
 func (m *Machine) checkLag(now, duration time.Duration, next piece, size int) {
 	isLate := m.lag.recordPiece(duration, next.offset+len(next.data), size)
-	if isLate && len(m.fallbacks) > 0 && m.lag.isMoveDue(now) {
+	if isLate && !m.chooser.isSlow() && len(m.fallbacks) > 0 && m.lag.isMoveDue(now) {
 		index := m.lag.recordMove(now, &m.random)
 		m.startHandoff(now, wire.Handoff{URL: m.fallbacks[index%len(m.fallbacks)], Reason: wire.HandoffOverload})
 	}

@@ -16,6 +16,10 @@ const (
 	maxResumeBackoff = time.Second
 	// keptHedgeDelay replaces HedgeDelay for a retry at the relay that has refused, which is known to answer.
 	keptHedgeDelay = time.Second
+	// answerRoundTripCount is TCP, TLS 1.3 and the request, and one more for jitter and the relay's own upstream.
+	answerRoundTripCount = 4
+	// maxAnswerTime bounds the effect of a retransmitted SYN or a slow DNS lookup on a hedge.
+	maxAnswerTime = time.Second
 	// maxPinnedKeptCount bounds a pinned viewer's consecutive retries at one relay, which may not redirect it to free capacity.
 	maxPinnedKeptCount = 8
 )
@@ -46,6 +50,10 @@ func (m *Machine) advanceRound(now time.Duration) {
 		}
 		isHedge := len(m.race.Attempts) > 0
 		if isHedge {
+			if dueAt := m.getAnswerTime(); now < dueAt {
+				m.race.NextStepAt = dueAt
+				return
+			}
 			if isAllowed, allowedAt := m.hedges.takeToken(now); !isAllowed {
 				m.race.NextStepAt = allowedAt
 				return
@@ -63,6 +71,16 @@ func (m *Machine) advanceRound(now time.Duration) {
 	}
 }
 
+// getAnswerTime returns when the newest attempt should have had its answer, or its TCP handshake if that is missing.
+// On a long path, that can be later than HedgeDelay.
+func (m *Machine) getAnswerTime() time.Duration {
+	newest := &m.race.Attempts[len(m.race.Attempts)-1].Attempt
+	if newest.ConnectTime == 0 {
+		return newest.OpenedAt + m.latency.GetRoundTrip()*3/2
+	}
+	return newest.OpenedAt + min(answerRoundTripCount*newest.ConnectTime, maxAnswerTime)
+}
+
 // endRound schedules the next round after the hint or a backoff.
 func (m *Machine) endRound(now time.Duration) {
 	outcome, attempts := m.race.Outcome, m.race.Attempts
@@ -78,6 +96,7 @@ func (m *Machine) endRound(now time.Duration) {
 			return
 		}
 	}
+	m.dropSilent()
 	if refusal := outcome.Refusal; refusal != nil {
 		request := &m.config.Request
 		isUnauthorized := refusal.Code == wire.CodeUnauthorized
@@ -152,6 +171,7 @@ func (m *Machine) followRedirect(now time.Duration, attempt *Connection, locatio
 }
 
 func (m *Machine) handleRefusal(now time.Duration, attempt *Connection, response Response) {
+	m.dropSilent()
 	refusal := response.ParseRefusal()
 	if refusal.Code == wire.CodeEnded && m.previousRelay != "" {
 		if gap := refusal.Gap; gap != nil {

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/lab/adaptation"
+	"github.com/vokalo-live/vokalo/internal/clientcore/adaptation"
 )
 
 // pathState is what a player has learned of its path, and has decided from that.
@@ -23,8 +23,11 @@ type pathState struct {
 }
 
 // setLevels follows a new multivariant playlist, whose variants are at their highest level.
-func (p *Player) setLevels() {
+func (p *Player) setLevels(startBitrate int) {
 	path := &p.path
+	if path.stepDown != nil && startBitrate > 0 {
+		path.stepDown.LimitStart(float64(startBitrate))
+	}
 	wasLowered := path.levelIndex < len(path.bandwidths)-1
 	path.bandwidths = nil
 	for _, listed := range p.variants[0].levels {
@@ -107,6 +110,11 @@ func (p *Player) measureRead(now time.Duration, request *Request, size int) bool
 func (p *Player) measureLoad(media download, kind requestKind, duration time.Duration) {
 	path := &p.path
 	if path.stepDown != nil {
+		roundTrip := path.roundTrip
+		if kind == kindPart { // its playlist loads meanwhile, and partPolicy judges its own round trip
+			roundTrip = 0
+		}
+		path.stepDown.SetRoundTrip(roundTrip.Seconds())
 		path.stepDown.RecordMedia(media.size, duration.Seconds())
 	}
 	loadTime := media.receivedAt - media.requestedAt

@@ -9,7 +9,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/lab/adaptation"
+	"github.com/vokalo-live/vokalo/internal/clientcore/adaptation"
 )
 
 const (
@@ -293,7 +293,7 @@ func (p *Player) handleMultivariant(now time.Duration, base *url.URL, text strin
 		return err
 	}
 	p.variants, p.variantIndex, p.ticket, p.failures = playlist.variants, 0, "", failureRound{}
-	p.setLevels()
+	p.setLevels(playlist.startBitrate)
 	if p.config.UseSteering && playlist.steeringURL != nil {
 		p.variantIndex = max(0, slices.IndexFunc(p.variants, func(v variant) bool { return v.pathway == playlist.initialPathway }))
 		p.steeringURL, p.nextSteeringAt = playlist.steeringURL, now

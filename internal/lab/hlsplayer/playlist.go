@@ -33,11 +33,16 @@ type variant struct {
 }
 
 // multivariantPlaylist holds the variants that have the highest bandwidth, at that level and in their order.
+// startBitrateID names the EXT-X-SESSION-DATA that has the highest bandwidth to start with.
+const startBitrateID = "live.vokalo.start-bitrate"
+
 type multivariantPlaylist struct {
 	variants []variant
 	// steeringURL is nil without EXT-X-CONTENT-STEERING.
 	steeringURL    *url.URL
 	initialPathway string
+	// startBitrate is 0 without startBitrateID.
+	startBitrate int
 }
 
 // listedSegment is one segment of a media playlist.
@@ -183,6 +188,10 @@ func parseMultivariant(base *url.URL, text string) (playlist multivariantPlaylis
 		case "#EXT-X-CONTENT-STEERING":
 			playlist.initialPathway = findAttribute(value, "PATHWAY-ID")
 			playlist.steeringURL, err = base.Parse(findAttribute(value, "SERVER-URI"))
+		case "#EXT-X-SESSION-DATA":
+			if findAttribute(value, "DATA-ID") == startBitrateID {
+				playlist.startBitrate, err = strconv.Atoi(findAttribute(value, "VALUE"))
+			}
 		case "#EXT-X-STREAM-INF":
 			pathway = cmp.Or(findAttribute(value, "PATHWAY-ID"), defaultPathway)
 			next = level{stableID: findAttribute(value, "STABLE-VARIANT-ID")}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/clientcore/playback"
-	"github.com/vokalo-live/vokalo/internal/lab/adaptation"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -13,8 +12,6 @@ import (
 type nativePlayer struct {
 	*playback.Machine
 	agent *Agent
-	// chooser is nil unless the player may change its rendition.
-	chooser *renditionChooser
 }
 
 // NativeObserver receives all events of a native player.
@@ -26,27 +23,24 @@ type NativeObserver interface {
 // NewNativePlayer returns a player of the viewer protocol, which makes its first request in the first Advance.
 func (a *Agent) NewNativePlayer(config playback.Config, observer NativeObserver) Player {
 	player := &nativePlayer{agent: a}
-	if name := config.Request.Rendition; a.Adaptation.OnChoice != nil {
-		player.chooser = &renditionChooser{
-			NativeObserver: observer, player: player, policy: adaptation.NewStepDownPolicy(),
-			preferredName: name, requestedName: name,
-		}
-		observer = player.chooser
-	}
-	player.Machine = playback.NewMachine(config, player, idleCloser{observer, a})
+	config.StepsDown = a.Adaptation.OnChoice != nil
+	player.Machine = playback.NewMachine(config, player, agentObserver{observer, a})
 	return player
 }
 
-// idleCloser closes the connections that refusals have left open, once the viewer is accepted.
-type idleCloser struct {
+// agentObserver closes the connections that refusals have left open once the viewer is accepted, and reports its
+// choices.
+type agentObserver struct {
 	NativeObserver
 	agent *Agent
 }
 
-func (c idleCloser) OnAccept(relay string, session *wire.Session) {
+func (c agentObserver) OnAccept(relay string, session *wire.Session) {
 	c.agent.closeIdleConnections(0)
 	c.NativeObserver.OnAccept(relay, session)
 }
+
+func (c agentObserver) OnChoice(rendition int) { c.agent.Adaptation.OnChoice(rendition) }
 
 // nativeRequest is the Handle of a playback.Connection.
 type nativeRequest struct {
@@ -95,8 +89,6 @@ func (r *nativeRequest) handleBody(now time.Duration, data []byte, isLast bool) 
 	r.player.HandleData(now, r.connection, data)
 	if isLast {
 		r.handleFailure(now, io.EOF)
-	} else if r.player.chooser != nil {
-		r.player.chooser.applyChoice(now)
 	}
 }
 

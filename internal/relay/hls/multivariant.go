@@ -22,6 +22,7 @@ type multivariant struct {
 	// renditions are those of the variants from firstVariant on.
 	renditions   []segment.Rendition
 	firstVariant int
+	startBitrate int // see playlist.StartBitrateID; 0 if the path sets no limit
 }
 
 // pathway is one source of every variant.
@@ -59,6 +60,7 @@ func RenderVariants(renditions []segment.Rendition, formatURL func(variant int) 
 
 func (m *multivariant) render() []byte {
 	buffer := []byte("#EXTM3U\n#EXT-X-VERSION:7\n")
+	buffer = appendStartBitrate(buffer, m.startBitrate)
 	isRedundant := len(m.pathways) > 1
 	if isRedundant {
 		const format = "#EXT-X-CONTENT-STEERING:SERVER-URI=\"%s\",PATHWAY-ID=\"%s\"\n"

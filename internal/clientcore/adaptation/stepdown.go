@@ -1,4 +1,4 @@
-// Package adaptation holds the browser player's decisions about a slow path, for simulated viewers. It follows
+// Package adaptation holds the decisions of the Go client and of simulated viewers about a slow path. It follows
 // web/player/stepdown.js and web/player/hlsparts.js, whose constants a test compares with these.
 package adaptation
 
@@ -8,6 +8,8 @@ import "math"
 const (
 	firstHoldSeconds = 30
 	maxHoldSeconds   = 480
+	// startHoldSeconds of media are measured before a ceiling from LimitStart can rise.
+	startHoldSeconds = 4
 	// MaxDeficitSeconds is by how much reads may take longer than the media that they bring.
 	// MaxPartDeficitSeconds replaces it for the parts of Low-Latency HLS.
 	MaxDeficitSeconds     = 0.4
@@ -18,6 +20,10 @@ const (
 	deficitDecay = 0.05
 	// usableRateShare of the measured rate may be requested.
 	usableRateShare = 0.8
+	// A segment that is requested costs requestRoundTripCount round trips, for its playlist and for itself. They count
+	// for at most maxRequestShare of its duration.
+	requestRoundTripCount = 2
+	maxRequestShare       = 0.5
 	// The measured bitrate has the time constant bitrateWindowSeconds, and starts as declaredWeightSeconds of media
 	// at the declared one.
 	bitrateWindowSeconds  = 4
@@ -27,14 +33,14 @@ const (
 // transfer is a number of bytes and the time that they took or last.
 type transfer struct{ size, seconds float64 }
 
-func (t transfer) getUsableBitrate() float64 { return usableRateShare * 8 * t.size / t.seconds }
-
 // StepDownPolicy decides when a viewer's own path needs a lower rendition.
 type StepDownPolicy struct {
 	// maxBitrate is the highest declared bitrate to request.
 	maxBitrate                 float64
 	holdSeconds, remainingHold float64
 	declaredBitrate            float64
+	// requestShare is that of the media's duration in which its requests leave the path idle.
+	requestShare float64
 	// media holds decaying sums over recent media.
 	media   transfer
 	deficit float64
@@ -45,6 +51,13 @@ type StepDownPolicy struct {
 // NewStepDownPolicy returns a policy that excludes no rendition.
 func NewStepDownPolicy() *StepDownPolicy {
 	return &StepDownPolicy{maxBitrate: math.Inf(1), holdSeconds: firstHoldSeconds / 2}
+}
+
+// LimitStart excludes the renditions above maxBitrate until the path has been measured. It has no effect after a read.
+func (p *StepDownPolicy) LimitStart(maxBitrate float64) {
+	if p.declaredBitrate == 0 {
+		p.maxBitrate, p.remainingHold = maxBitrate, startHoldSeconds
+	}
 }
 
 // ChooseIndex returns the index of the highest of the ascending bitrates that the path carries, or 0.
@@ -66,9 +79,10 @@ func (p *StepDownPolicy) RecordRead(size int, waitSeconds, declaredBitrate, maxD
 	}
 	p.reads = transfer{p.reads.size + float64(size), p.reads.seconds + waitSeconds}
 	p.shortage = transfer{p.shortage.size + float64(size), p.shortage.seconds + waitSeconds}
-	p.deficit += min(waitSeconds, maxWaitSeconds) - float64(size)*p.media.seconds/p.media.size
+	mediaSeconds := float64(size) * p.media.seconds / p.media.size
+	p.deficit += min(waitSeconds, maxWaitSeconds) - (1-p.requestShare)*mediaSeconds
 	if isSlow = p.deficit > maxDeficit; isSlow {
-		p.LowerCeiling(p.shortage.getUsableBitrate())
+		p.LowerCeiling(p.getUsableBitrate(p.shortage))
 	}
 	if isSlow || p.deficit <= 0 {
 		p.clearShortage()
@@ -99,9 +113,18 @@ func (p *StepDownPolicy) RecordMedia(size int, durationSeconds float64) {
 	if p.reads.seconds == 0 {
 		p.maxBitrate = math.Inf(1)
 	} else {
-		p.maxBitrate = max(p.maxBitrate, p.reads.getUsableBitrate())
+		p.maxBitrate = max(p.maxBitrate, p.getUsableBitrate(p.reads))
 	}
 	p.startHold()
+}
+
+// SetRoundTrip is for a player that requests each segment, of about a second.
+func (p *StepDownPolicy) SetRoundTrip(seconds float64) {
+	p.requestShare = min(requestRoundTripCount*seconds, maxRequestShare)
+}
+
+func (p *StepDownPolicy) getUsableBitrate(t transfer) float64 {
+	return usableRateShare * (1 - p.requestShare) * 8 * t.size / t.seconds
 }
 
 func (p *StepDownPolicy) clearShortage() { p.deficit, p.shortage = 0, transfer{} }

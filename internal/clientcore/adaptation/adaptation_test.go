@@ -11,6 +11,8 @@ func TestConstantsEqualThoseOfTheBrowserPlayer(t *testing.T) {
 	for file, constants := range map[string]map[string]float64{
 		"stepdown.js": {
 			"FIRST_HOLD_SECONDS": firstHoldSeconds, "MAX_HOLD_SECONDS": maxHoldSeconds,
+			"START_HOLD_SECONDS":       startHoldSeconds,
+			"REQUEST_ROUND_TRIP_COUNT": requestRoundTripCount, "MAX_REQUEST_SHARE": maxRequestShare,
 			"MAX_DEFICIT_SECONDS": MaxDeficitSeconds, "MAX_WAIT_SECONDS": maxWaitSeconds,
 			"DEFICIT_DECAY": deficitDecay, "USABLE_SHARE": usableRateShare,
 			"BITRATE_WINDOW_SECONDS": bitrateWindowSeconds, "DECLARED_WEIGHT_SECONDS": declaredWeightSeconds,
