@@ -136,11 +136,21 @@ func testPlayerOnAPhone(t *testing.T) {
 				browser.waitForCondition(t, "getMeasurement().frameCount >= 4")
 				durations = append(durations, time.Since(start).Round(10*time.Millisecond))
 			}
+			browser.checkPreloadedSwipe(t, streams[1])
 			if t.Logf("from each swipe until motion: %v", durations); slices.Max(durations) > time.Second {
 				t.Error("expected motion within 1 s of each swipe")
 			}
 		})
 	}
+}
+
+// checkPreloadedSwipe swipes to stream once its preload has had time to start, and waits until it plays.
+func (p *page) checkPreloadedSwipe(t *testing.T, stream string) {
+	t.Helper()
+	evaluateScript[bool](t, p, fmt.Sprintf("player.preloadStream(%q), resetMeasurement(), true", stream))
+	p.waitForPlayback(t, 1)
+	evaluateScript[bool](t, p, fmt.Sprintf("player.setStream(%q), resetMeasurement(), true", stream))
+	p.waitForCondition(t, `player.status.state === "live" && getMeasurement().frameCount >= 45`)
 }
 
 // The pause is longer than a playlist, and than what hls.js buffers.

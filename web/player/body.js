@@ -40,14 +40,15 @@ export class Answer {
   /**
    * Returns the next bytes, or undefined at the end. Rejects after silenceTimeoutMs without a byte.
    * @param {number} silenceTimeoutMs
+   * @param {() => void} [onSilence] is called instead, and the read goes on until the answer is closed
    */
-  async readChunk(silenceTimeoutMs) {
+  async readChunk(silenceTimeoutMs, onSilence = () => this.close()) {
     const deadline = performance.now() + silenceTimeoutMs;
     let timer = setTimeout(() => {
       if (performance.now() - deadline > LATE_TIMER_MS) {
-        timer = setTimeout(() => this.close(), LATE_TIMER_MS);
+        timer = setTimeout(onSilence, LATE_TIMER_MS);
       } else {
-        this.close();
+        onSilence();
       }
     }, silenceTimeoutMs);
     const { value } = await this.#reader.read().finally(() => clearTimeout(timer));

@@ -27,6 +27,8 @@ function shuffleCopy(values) {
 }
 
 class Discovery {
+  /** The relay whose entry port serves the player, which therefore has a connection to it, or "". */
+  connectedRelay = "";
   #configured;
   /** @type {string[]} */
   #discovered = [];

@@ -1,9 +1,10 @@
 // What a viewer needs until it is admitted, over any transport: a token, entry relays, a ticket, and a reaction to
 // each refusal.
 
+import { Answer } from "./body.js";
 import { drawBackoff, HedgeBudget, sleep } from "./damping.js";
 import { getDiscovery } from "./discovery.js";
-import { raceCandidates } from "./race.js";
+import { getRelay, raceCandidates } from "./race.js";
 
 /** @import {Refusal} from "./race.js" */
 
@@ -76,6 +77,8 @@ export class Entrance {
   /** The show that the viewer watched is over. A token error then keeps that state, and adds its message. */
   #hasEnded = false;
   #discovery;
+  /** @type {string[]} the relay of the previous stream, until it has been tried */
+  #connectedRelays;
 
   /**
    * @param {JoinOptions} options
@@ -87,6 +90,7 @@ export class Entrance {
     this.#reportStatus = reportStatus;
     this.#signal = signal;
     this.#discovery = getDiscovery(options.relays);
+    this.#connectedRelays = [this.#discovery.connectedRelay].filter(Boolean);
   }
 
   get canRefreshToken() {
@@ -107,7 +111,7 @@ export class Entrance {
     // A relay that is too busy to decide a join may still serve its cached list of others.
     const timer = setTimeout(() => this.#discovery.refresh(this.listRelays()[0]), JOIN_STAGGER_MS);
     const result = await raceCandidates({
-      candidates: [...firstRelays, ...this.listRelays()],
+      candidates: [...firstRelays, ...this.#connectedRelays.splice(0), ...this.listRelays()],
       getUrl: (relay) => relay + target,
       staggerMs: JOIN_STAGGER_MS,
       hedges: this.#hedges,
@@ -116,6 +120,7 @@ export class Entrance {
       signal: this.#signal,
     });
     clearTimeout(timer);
+    this.#discovery.connectedRelay = result instanceof Answer ? getRelay(result.url) : "";
     return result;
   }
 

@@ -3,9 +3,11 @@
 import { formatMimeType, getMediaSourceClass } from "./buffer.js";
 import { CueSchedule, followCues } from "./cues.js";
 import { MODES } from "./delay.js";
+import { getDiscovery } from "./discovery.js";
 import { detachSource, resumeAfterSuspension, watchPicture } from "./element.js";
 import { HlsViewer } from "./hlsviewer.js";
 import { Playback } from "./playback.js";
+import { Preload } from "./preload.js";
 import { Replay } from "./replay.js";
 import { Viewer } from "./viewer.js";
 
@@ -54,6 +56,8 @@ export class Player extends EventTarget {
   /** @type {Status} what the transport has last reported */
   #transportStatus = this.status;
   #isFrozen = false;
+  /** @type {Preload | null} */
+  #preload = null;
 
   /**
    * @param {HTMLVideoElement} video must not have the autoplay attribute: the player decides when to start
@@ -85,12 +89,7 @@ export class Player extends EventTarget {
    * @param {Pick<PlayerOptions, "token" | "replay">} [options] without a token, the previous one is used
    */
   setStream(stream, { token = this.#options.token, replay } = {}) {
-    if (!stream || typeof stream !== "string") {
-      throw new TypeError(`stream is ${JSON.stringify(stream)}, expected a stream's name`);
-    }
-    if (this.#isClosed) {
-      throw new Error("the player is closed");
-    }
+    this.#checkStream(stream);
     this.#stopStream();
     this.#controller = new AbortController();
     this.#options = { ...this.#options, stream, token, replay };
@@ -99,6 +98,31 @@ export class Player extends EventTarget {
     this.renditions = [];
     this.#isFrozen = false;
     this.#startStream();
+  }
+
+  /**
+   * Receives the lowest rendition of stream for up to 30 s, so that setStream shows it at once. It replaces an earlier
+   * preload, and does nothing over HLS.
+   * @param {string} stream
+   * @param {Pick<PlayerOptions, "token">} [options] without a token, the current one is used
+   */
+  preloadStream(stream, { token = this.#options.token } = {}) {
+    this.#checkStream(stream);
+    if (this.transport === "native" && !(this.#preload?.isOpen && this.#preload.stream === stream)) {
+      this.#preload?.close();
+      const options = { ...this.#options, stream, token, rendition: this.renditions[0]?.name };
+      this.#preload = new Preload(options, (broadcast) => describeUnplayable(broadcast) === "");
+    }
+  }
+
+  /** @param {string} stream */
+  #checkStream(stream) {
+    if (!stream || typeof stream !== "string") {
+      throw new TypeError(`stream is ${JSON.stringify(stream)}, expected a stream's name`);
+    }
+    if (this.#isClosed) {
+      throw new Error("the player is closed");
+    }
   }
 
   get mode() {
@@ -138,6 +162,7 @@ export class Player extends EventTarget {
   /** Closes the connection and detaches from the element. No event follows. */
   close() {
     this.#isClosed = true;
+    this.#preload?.close();
     this.#stopStream();
   }
 
@@ -150,11 +175,20 @@ export class Player extends EventTarget {
 
   #startStream() {
     const { signal } = this.#controller;
-    this.#run(signal).catch((error) => signal.aborted || this.#reportError(error));
+    const { stream, replay } = this.#options;
+    const preload = this.#preload?.stream === stream && replay === undefined ? this.#preload : null;
+    if (preload) {
+      this.#preload = null;
+      signal.addEventListener("abort", () => preload.close());
+    }
+    this.#run(signal, preload).catch((error) => signal.aborted || this.#reportError(error));
   }
 
-  /** @param {AbortSignal} signal */
-  async #run(signal) {
+  /**
+   * @param {AbortSignal} signal
+   * @param {Preload | null} preload of the stream
+   */
+  async #run(signal, preload) {
     await null; // the caller adds its listeners
     if (signal.aborted) {
       return;
@@ -196,6 +230,9 @@ export class Player extends EventTarget {
           isShowOver = false;
           cues.dropUnfiredCues();
         }
+        if (cause !== "join" && relay !== this.relay) {
+          getDiscovery(options.relays).connectedRelay = ""; // it may have failed, and a resume port admits nobody
+        }
         this.#emitEvent("connect", { relay: (this.relay = relay), cause });
       },
     };
@@ -208,7 +245,7 @@ export class Player extends EventTarget {
       return new Replay(video, { ...options, replay: options.replay }, cues, listener.onStatus, signal).run();
     }
     if (this.transport === "native") {
-      return this.#runNative(options, cues, listener, signal);
+      return this.#runNative(options, cues, listener, signal, preload);
     }
     const viewer = new HlsViewer(video, { ...options, Hls: library }, this.#settings, cues, listener, signal);
     this.#viewer = this.#clock = viewer;
@@ -220,8 +257,9 @@ export class Player extends EventTarget {
    * @param {CueSchedule} cues
    * @param {Listener} listener
    * @param {AbortSignal} signal
+   * @param {Preload | null} preload
    */
-  #runNative(options, cues, listener, signal) {
+  #runNative(options, cues, listener, signal, preload) {
     /** @type {() => DelaySettings} A CDN delivers whole segments at uneven times, which needs smooth's margin. */
     const getSettings = () => (viewer.isAtCdn ? { ...this.#settings, mode: "smooth" } : this.#settings);
     const playback = new Playback(this.#video, getSettings, cues, signal);
@@ -239,28 +277,24 @@ export class Player extends EventTarget {
         }
       },
     };
-    const viewer = new Viewer(options, viewerListener, signal);
+    const viewer = preload?.isOpen ? preload.viewer : new Viewer(options, viewerListener, signal);
     this.#viewer = viewer;
     this.#clock = playback;
-    return viewer.run();
+    return preload?.isOpen ? preload.adopt(viewerListener, this.#preferredRendition) : viewer.run();
   }
 
   /**
    * Returns why broadcast cannot be played, or "".
    * @param {Broadcast} broadcast
    */
-  #checkBroadcast({ format, renditions }) {
-    if (format !== "fmp4") {
-      return "This stream carries no video yet.";
-    }
-    if (JSON.stringify(renditions) !== JSON.stringify(this.renditions)) {
-      if (!renditions.some(({ codecs = "" }) => getMediaSourceClass()?.isTypeSupported(formatMimeType(codecs)))) {
-        return `This browser lacks the codecs ${renditions[0].codecs}.`;
-      }
+  #checkBroadcast(broadcast) {
+    const { renditions } = broadcast;
+    const message = describeUnplayable(broadcast);
+    if (message === "" && JSON.stringify(renditions) !== JSON.stringify(this.renditions)) {
       this.renditions = renditions;
       this.#emitEvent("renditions", renditions);
     }
-    return "";
+    return message;
   }
 
   /** @param {Rendition} rendition */
@@ -314,6 +348,19 @@ export class Player extends EventTarget {
       this.dispatchEvent(new CustomEvent(type, { detail }));
     }
   }
+}
+
+/**
+ * Returns why this browser cannot play broadcast, or "".
+ * @param {Broadcast} broadcast
+ */
+function describeUnplayable({ format, renditions }) {
+  if (format !== "fmp4") {
+    return "This stream carries no video yet.";
+  }
+  const mediaSource = getMediaSourceClass();
+  const isSupported = renditions.some(({ codecs = "" }) => mediaSource?.isTypeSupported(formatMimeType(codecs)));
+  return isSupported ? "" : `This browser lacks the codecs ${renditions[0].codecs}.`;
 }
 
 /**

@@ -14,6 +14,7 @@ import { getRelay } from "./race.js";
  * @property {string} ticket
  * @property {string[] | null} fallbacks
  * @property {boolean} [parts]
+ * @property {boolean} [catch_up]
  * @typedef {object} Part a part record, or a segment record as the only part of its segment
  * @property {"part"} type
  * @property {bigint} sequence
@@ -85,23 +86,32 @@ function parseRecord(type, body, transferTime) {
   }
 }
 
+/**
+ * @typedef {object} ConnectionListener
+ * @property {ReadListener} onRead is called for the reads within media records
+ * @property {() => void} onSilence follows the silence timeout, and must close the connection sooner or later
+ * @property {() => void} onInput follows every read that brings bytes
+ */
+
 /** One accepted request to a relay. */
 export class Connection {
   #answer;
-  #onRead;
+  #listener;
   #unread = new Uint8Array(0);
-  #silenceTimeoutMs = SILENCE_TIMEOUT_MS;
+  #hasParts = false;
+  /** From a session record with catch_up until the first media, the relay sends as often as for parts. */
+  #isCatchingUp = false;
   /** @type {{type: number, body: Uint8Array<ArrayBuffer>, receivedSize: number, transferTime: number} | null} */
   #partial = null;
 
   /**
    * @param {Answer} answer
-   * @param {ReadListener} onRead is called for the reads within media records
+   * @param {ConnectionListener} listener
    */
-  constructor(answer, onRead) {
+  constructor(answer, listener) {
     this.relay = getRelay(answer.url);
     this.#answer = answer;
-    this.#onRead = onRead;
+    this.#listener = listener;
   }
 
   close() {
@@ -110,7 +120,7 @@ export class Connection {
 
   /**
    * Returns the next record, or "progress" for an incomplete media record, which the next call continues.
-   * Rejects if the connection closes, exceeds its silence timeout, or sends a malformed record.
+   * Rejects if the connection closes or sends a malformed record.
    * @returns {Promise<ViewerRecord>}
    */
   async readRecord() {
@@ -127,7 +137,7 @@ export class Connection {
         continue;
       }
       if (mustWait) {
-        this.#onRead(size + this.#unread.length, waitSeconds);
+        this.#listener.onRead(size + this.#unread.length, waitSeconds);
       }
       if (partial.receivedSize >= SEGMENT_HEADER_SIZE && partial.receivedSize < body.length) {
         const duration = new DataView(body.buffer).getUint32(DURATION_OFFSET) / 1e6;
@@ -138,7 +148,10 @@ export class Connection {
     this.#partial = null;
     const record = parseRecord(type, body, partial.transferTime);
     if (record.type === "session") {
-      this.#silenceTimeoutMs = record.parts ? PART_SILENCE_TIMEOUT_MS : SILENCE_TIMEOUT_MS;
+      this.#hasParts = record.parts ?? false;
+      this.#isCatchingUp = record.catch_up ?? false;
+    } else if (record.type === "part") {
+      this.#isCatchingUp = false;
     }
     return record;
   }
@@ -161,10 +174,12 @@ export class Connection {
    */
   async #readInto(destination) {
     if (this.#unread.length === 0) {
-      const value = await this.#answer.readChunk(this.#silenceTimeoutMs);
+      const timeoutMs = this.#hasParts || this.#isCatchingUp ? PART_SILENCE_TIMEOUT_MS : SILENCE_TIMEOUT_MS;
+      const value = await this.#answer.readChunk(timeoutMs, this.#listener.onSilence);
       if (!value) {
         throw new Error("the relay closed the connection");
       }
+      this.#listener.onInput();
       this.#unread = value;
     }
     const piece = this.#unread.subarray(0, destination.length);

@@ -9,6 +9,7 @@ import { LatencyEstimator, SETUP_ROUND_TRIP_COUNT } from "./latency.js";
 import { raceCandidates, sendRequest, UNREACHABLE } from "./race.js";
 import { Connection } from "./records.js";
 import { findRendition, RenditionChoice } from "./rendition.js";
+import { SilenceRace } from "./silence.js";
 
 /** @import {JoinOptions, Status} from "./entrance.js" */
 /** @import {Refusal} from "./race.js" */
@@ -57,10 +58,13 @@ export class Viewer {
   #latency = new LatencyEstimator();
   #cursor = new Cursor();
   #entrance;
+  #silence;
   /** Fruitless resumes since the last hint or part. */
   #failureCount = 0;
   /** @type {Source | null} */
   #source = null;
+  /** #source has delivered a part. */
+  #hasDelivered = false;
   /** #source was closed to step down. */
   #isLinkSlow = false;
   /** Unix time in milliseconds, which unlike the monotonic clock advances while a phone sleeps. */
@@ -93,6 +97,7 @@ export class Viewer {
     this.#signal = signal;
     this.#choice = new RenditionChoice(options.rendition ?? "");
     this.#entrance = new Entrance(options, listener.onStatus, signal);
+    this.#silence = new SilenceRace(signal);
   }
 
   get isAtCdn() {
@@ -121,7 +126,7 @@ export class Viewer {
         cause = await this.#readRecords(this.#openCdn(cause));
         continue;
       }
-      const result = await this.#requestStream(cause);
+      const result = await (this.#silence.takeResult() ?? this.#requestStream(cause, this.#signal));
       if (result instanceof Answer) {
         cause = await this.#readRecords(this.#openConnection(result, this.#session ? cause : "join"));
       } else if (result.code === "queued" && result.cdn) {
@@ -141,8 +146,11 @@ export class Viewer {
     return this.#previousCdnUrl !== "" && this.#cdnFallbackCount < MAX_CDN_FALLBACK_COUNT;
   }
 
-  /** @param {string} cause */
-  async #requestStream(cause) {
+  /**
+   * @param {string} cause
+   * @param {AbortSignal} signal of a resume
+   */
+  async #requestStream(cause, signal) {
     if (!this.#session) {
       return this.#entrance.raceEntries(this.#candidates, this.#formatTarget({ cdn: "1" }));
     }
@@ -154,10 +162,10 @@ export class Viewer {
       hedges: this.#hedges,
       timeoutMs: this.#latency.extendResumeTimeout(ATTEMPT_TIMEOUT_MS),
       finalCodes: RESUME_FINAL_CODES,
-      signal: this.#signal,
+      signal,
     });
     const isUnknown = !(resumed instanceof Answer) && resumed.code === "unavailable" && resumed.relay !== undefined;
-    if (!isUnknown || Date.now() - this.#lastRecordAt <= END_RETENTION_MS) {
+    if (!isUnknown || signal.aborted || Date.now() - this.#lastRecordAt <= END_RETENTION_MS) {
       return resumed;
     }
     // The resume ticket is kept unless this join shows that the broadcast is over.
@@ -176,7 +184,13 @@ export class Viewer {
    * @param {string} cause
    */
   #openConnection(answer, cause) {
-    const connection = new Connection(answer, (size, waitSeconds) => this.#recordRead(size, waitSeconds));
+    /** @type {Connection} */
+    const connection = new Connection(answer, {
+      onRead: (size, waitSeconds) => this.#recordRead(size, waitSeconds),
+      onSilence: () => this.#handleSilence(connection),
+      onInput: () => this.#silence.cancel(),
+    });
+    this.#hasDelivered = false;
     this.#cdnUrl = this.#previousCdnUrl = "";
     const isOnPageConnection = cause === "join" && answer.candidate === globalThis.location?.origin;
     const roundTripCount = isOnPageConnection ? 1 : SETUP_ROUND_TRIP_COUNT;
@@ -187,6 +201,21 @@ export class Viewer {
     this.#lag.recordAccept(performance.now(), false);
     this.#listener.onConnect(connection.relay, cause);
     return connection;
+  }
+
+  /** @param {Connection} connection */
+  #handleSilence(connection) {
+    if (!this.#hasDelivered) {
+      connection.close();
+      return;
+    }
+    this.#preferFallbacks(connection.relay);
+    this.#silence.start(connection, (signal) => this.#requestStream("resume", signal));
+  }
+
+  /** @param {string} relay that has failed */
+  #preferFallbacks(relay) {
+    this.#candidates = [...(this.#session?.fallbacks ?? []), relay];
   }
 
   /**
@@ -329,7 +358,7 @@ export class Viewer {
   async #handleClose(source, hasEnded, recordCount) {
     const relay = this.isAtCdn ? undefined : source.relay;
     if (relay) {
-      this.#candidates = [...(this.#session?.fallbacks ?? []), relay];
+      this.#preferFallbacks(relay);
     }
     this.#cdnUrl = "";
     if (hasEnded) {
@@ -375,6 +404,7 @@ export class Viewer {
       this.#listener.onPart(record, this.#choice.recordPart(record));
       this.#cursor.recordPart(record);
       this.#failureCount = 0;
+      this.#hasDelivered = true;
       this.#entrance.recordPlayback();
     }
     return true;

@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setImmediate } from "node:timers";
 
+import { Preload } from "../player/preload.js";
 import { Viewer } from "../player/viewer.js";
 
 function encodeRecord(type, body) {
@@ -389,3 +390,129 @@ for (const [name, path, expected] of [
 ]) {
   test(`the wait for a handoff ${name}`, async (t) => assert.deepEqual(await listAcceptingRelays(t, path), expected));
 }
+
+/** Returns a response with the records, and a function that adds another. A fetch's signal ends it. */
+function createOpenResponse(signal, ...records) {
+  let stream;
+  const body = new ReadableStream({ start: (controller) => void (stream = controller) });
+  signal.addEventListener("abort", () => stream.error(signal.reason));
+  stream.enqueue(new Uint8Array(records.flatMap((record) => [...record])));
+  return { response: new Response(body), send: (record) => stream.enqueue(record) };
+}
+
+for (const [winner, expectedConnects] of [
+  ["a.test", ["a.test"]],
+  ["f.test", ["a.test", "f.test"]],
+]) {
+  test(`a silent connection is read on during its resume, and ${winner} delivers first`, async (t) => {
+    const signals = {};
+    let first;
+    t.mock.method(globalThis, "fetch", async (url, { signal }) => {
+      const { hostname } = new URL(url);
+      signals[hostname] = signal;
+      if (hostname === "a.test") {
+        first = createOpenResponse(signal, encodeSession(["https://f.test"], true), encodePart(1n, 0, true));
+        return first.response;
+      }
+      if (winner === hostname) {
+        return createOpenResponse(signal, encodeSession([], true), encodePart(2n, 0)).response;
+      }
+      first.send(encodePart(2n, 0));
+      return new Promise((_, reject) => signal.addEventListener("abort", reject));
+    });
+    const controller = new AbortController();
+    const connects = [];
+    let openHosts;
+    const listener = {
+      onStatus() {},
+      onBroadcast: () => "",
+      onConnect: (relay) => connects.push(new URL(relay).hostname),
+      onPart({ sequence }) {
+        if (sequence === 2n) {
+          openHosts = Object.keys(signals).filter((hostname) => !signals[hostname].aborted);
+          controller.abort();
+        }
+      },
+    };
+    await new Viewer({ relays: ["https://a.test"], stream: "shop" }, listener, controller.signal).run();
+    assert.deepEqual([connects, openHosts], [expectedConnects, [winner]]);
+  });
+}
+
+test("the next stream is requested at the relay of the previous one", async (t) => {
+  const relays = Array.from({ length: 100 }, (_, index) => `https://e${index}.test`);
+  const hostnames = new Set();
+  t.mock.method(globalThis, "fetch", async (url, { signal }) => {
+    hostnames.add(new URL(url).hostname);
+    return createOpenResponse(signal, encodeSession([], true), encodePart(1n, 0)).response;
+  });
+  for (const stream of ["first", "second", "third"]) {
+    const controller = new AbortController();
+    const listener = { onStatus() {}, onConnect() {}, onBroadcast: () => "", onPart: () => controller.abort() };
+    await new Viewer({ relays, stream }, listener, controller.signal).run();
+  }
+  assert.equal(hostnames.size, 1);
+});
+
+/** Resolves when the responses' records have been handled. */
+const settle = () => new Promise((resolve) => setImmediate(resolve));
+const PRELOAD_OPTIONS = { relays: ["https://a.test"], stream: "shop", rendition: "only" };
+
+test("a preload passes on the parts from its latest keyframe, and continues", async (t) => {
+  let relay;
+  const { mock } = t.mock.method(globalThis, "fetch", async (_, { signal }) => {
+    const parts = [encodePart(1n, 0, true), encodePart(2n, 0), encodePart(2n, 1)];
+    relay = createOpenResponse(signal, encodeSession([], true), ...parts);
+    return relay.response;
+  });
+  const preload = new Preload({ ...PRELOAD_OPTIONS }, () => true);
+  await settle();
+  const events = [];
+  const listener = {
+    onStatus() {},
+    onConnect: (url, cause) => events.push(`${cause} ${url}`),
+    onBroadcast: () => (events.push("broadcast"), ""),
+    onPart: ({ sequence, index }) => events.push(`${sequence}.${index}`),
+  };
+  const running = preload.adopt(listener, "only");
+  relay.send(encodePart(2n, 2));
+  await settle();
+  preload.close();
+  await running;
+  assert.deepEqual([events, mock.callCount()], [["join https://a.test", "broadcast", "2.0", "2.1", "2.2"], 1]);
+});
+
+for (const [name, respond] of [
+  ["is queued", () => refuse("queued")],
+  ["is sent to the CDN", () => overflow("queue")],
+  ["has no valid token", () => refuse("unauthorized")],
+]) {
+  test(`a preload that ${name} ends`, async (t) => {
+    t.mock.method(globalThis, "fetch", async () => respond());
+    t.mock.timers.enable({ apis: ["setTimeout"] });
+    const preload = new Preload({ ...PRELOAD_OPTIONS }, () => true);
+    for (let count = 0; preload.isOpen && count < 1000; count++) {
+      await settle();
+    }
+    assert.equal(preload.isOpen, false);
+  });
+}
+
+test("a preload that is not played gives up its connection", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  let relay;
+  let fetchSignal;
+  t.mock.method(globalThis, "fetch", async (_, { signal }) => {
+    fetchSignal = signal;
+    relay = createOpenResponse(signal, encodeSession([], true));
+    return relay.response;
+  });
+  new Preload({ ...PRELOAD_OPTIONS }, () => true);
+  let elapsedMs = 0;
+  for (await settle(); !fetchSignal.aborted && elapsedMs < 60_000; elapsedMs += 500) {
+    relay.send(encodeRecord(4, [0]));
+    await settle();
+    t.mock.timers.tick(500);
+  }
+  assert.equal(elapsedMs, 30_000);
+});
