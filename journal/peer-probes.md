@@ -31,9 +31,11 @@ The deterministic simulator, with the 16 relays of `displaced_test.go`. Seeds 1 
 
 - That the displaced fit in all of the nominal free capacity. At 84% of it every edge stood at 97%, and 5 segments were missed: a viewer is 1.4% of these links, and playlists and catch-up take the rest. Lowering now begins at 80%, and not at two thirds.
 - That a running relay always answers within 200 ms. When a region's viewers return from their own outage, retransmissions fill its edges' queues, and probes were lost for up to 0.8 s. A peer that has just answered for its viewers gets 1.25 s.
-- That this was all of that case. Those edges also cut their link estimates, were demoted, and handed viewers off, which the rule for slow machines then lowered. That rule now needs a demoted relay in another domain. The false cuts remain, and cost about 35 segments before and after.
+- That this was all of that case. Those edges also cut their link estimates, were demoted, and handed viewers off, which the rule for slow machines then lowered. That rule now needs demoted relays in two domains; with the condition on handoffs alone, a congested cloud relay still had two viewers lowered. The false cuts remain, and cost about 35 segments before and after.
 - That the hints show the free capacity. An unsteady relay advertises none, so during a shortage of the site's link a half-empty cluster looked full, and seed 4 lowered one viewer. A relay now also goes by its own free share.
 - That relays which hand viewers off for a lost upstream could be counted one by one. They answer probes, so no sample finds the rest, and the first viewers took the reserve: 11 and 58 misses. Each now counts as two.
+- That any handoff for a lost upstream shows a relay that is cut off. In `cloud-reclaim` with real processes the site's link shed small streams, and 3 of their viewers were lowered. Only a main stream counts now.
+- That `TestLossThatFillsTheSiteLinkDisturbsNobodyElse` was fixed because it passed. It passes on 3 of 6 seeds, and is an expected failure again.
 
 ## Left
 

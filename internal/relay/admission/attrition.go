@@ -50,30 +50,32 @@ func (c *Controller) judgeAttrition(now time.Time, client *Client, evidence *pro
 	return VerdictKeep
 }
 
-// hasLostCapacity reports whether left hands viewers off for a fault of its own. If only relays of its region are
-// demoted, their viewers' network may have failed, which they cannot tell from a slow link.
+// hasLostCapacity reports whether left hands viewers off for a fault of its own, and not for their paths.
 func (c *Controller) hasLostCapacity(left *peer) bool {
-	isDemotedElsewhere := func(p *peer) bool {
-		return p.isDemoted() && !isCentral(p.Node) && p.CountSharedRisks(left.Node) == 0
+	return left.isDemoted() && !slices.Contains(c.cluster.withheld.peers, left)
+}
+
+// areSeveralDemoted reports whether minDemotedCount edges or cloud relays are demoted beside the one with the tag
+// excluded. Those of a single region do not count if there are others: their viewers' network may have failed, which
+// they cannot tell from a slow link.
+func (c *Controller) areSeveralDemoted(excluded Tag) bool {
+	var demoted []*topology.Node
+	for _, p := range c.cluster.penalized {
+		if p.isDemoted() && !isCentral(p.Node) && computeTag(p.hash) != excluded {
+			demoted = append(demoted, p.Node)
+		}
 	}
-	return left.isDemoted() && !slices.Contains(c.cluster.withheld.peers, left) &&
-		slices.ContainsFunc(c.cluster.penalized, isDemotedElsewhere)
+	isElsewhere := func(node *topology.Node) bool { return node.CountSharedRisks(demoted[0]) == 0 }
+	return len(demoted) >= minDemotedCount && (!c.cluster.hasFallbackDomains || slices.ContainsFunc(demoted, isElsewhere))
 }
 
 // findRelayBeyondReserve returns the relay with tag if others are demoted, and the reserve that is left would not hold
 // its viewers. The central tier does not count: its parents need that capacity when one of them stalls.
 func (c *Controller) findRelayBeyondReserve(tag Tag) *peer {
-	isLeft := func(p *peer) bool { return computeTag(p.hash) == tag }
-	demotedCount := 0
-	for _, p := range c.cluster.penalized {
-		if p.isDemoted() && !isCentral(p.Node) && !isLeft(p) {
-			demotedCount++
-		}
-	}
-	if demotedCount < minDemotedCount {
+	if !c.areSeveralDemoted(tag) {
 		return nil
 	}
-	index := slices.IndexFunc(c.cluster.peers, isLeft)
+	index := slices.IndexFunc(c.cluster.peers, func(p *peer) bool { return computeTag(p.hash) == tag })
 	if index < 0 || isCentral(c.cluster.peers[index].Node) {
 		return nil
 	}

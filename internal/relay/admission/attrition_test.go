@@ -21,7 +21,8 @@ func TestFailureAfterAPenaltyLowersOnlyIfTheReserveIsUsed(t *testing.T) {
 		penalized     []int
 		refillRate    float64
 		expectedCount int
-	}{{[]int{7, 13}, 0, 3}, {[]int{7, 13}, 2 * testRate, 0}, {[]int{7}, 0, 0}, {[]int{0, 7}, 0, 0}, {nil, 0, 0}} {
+	}{{[]int{7, 13}, 0, 3}, {[]int{7, 13}, 2 * testRate, 0}, {[]int{7}, 0, 0},
+		{[]int{7, 8}, 0, 0}, {[]int{0, 7}, 0, 0}, {nil, 0, 0}} {
 		c := newLossCluster(1, 1)
 		c.penalize(testRate-test.refillRate, test.penalized...)
 		if c.isLowered(1) {
