@@ -40,10 +40,9 @@ func (c *Controller) advanceForecast(elapsed time.Duration) {
 	demand := viewers.Rate + viewers.Deficit + c.queue.total.rate
 	smooth(&f.growth, demand-f.lastDemand+f.spilled, rateSmoothing)
 	smooth(&f.releaseRate, f.released, rateSmoothing)
-	smooth(&c.queue.servedRate, c.queue.served, demandHorizon)
+	c.observeService(elapsed)
 	f.lastDemand = demand
 	f.spilled, f.released = 0, 0
-	c.queue.served = 0
 
 	f.position = (f.position + 1) % parentHoldTicks
 	f.parentRates[f.position] = c.ledger.GetTotal(ledger.KindSubscriptions).Rate

@@ -99,7 +99,7 @@ func (c *Controller) reserveCapacity(now time.Time, n *newcomer) (decision Decis
 		return Decision{Action: Subscribe, Rendition: n.rendition}, true
 	}
 	if n.Waited > 0 {
-		c.queue.served += n.requestedRate
+		c.queue.service.newlyServed += n.requestedRate
 	}
 	if isRevoking {
 		c.revocable.takenRate += n.cost.Rate

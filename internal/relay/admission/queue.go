@@ -13,7 +13,9 @@ const (
 
 	wheelSize = 128 // ticks; spans the longest jittered hint
 
-	waitBucketCount = 96
+	// The bucket of a wait is bucketScale times the root of its seconds. Within a bucket, retries are served by chance.
+	bucketScale     = 8
+	waitBucketCount = 24 * bucketScale
 
 	// A relay sends clients to wait elsewhere once its hints exceed affordableHint, and its queue is
 	// maxQueueImbalance times the cluster's mean.
@@ -50,20 +52,21 @@ type queue struct {
 	sellers                  sellerQueue
 	// reportedRates holds total.rate as of the latest hints, oldest first. That one is as old as the reports in the latest.
 	reportedRates [3]float64
-	// Queued clients get servedRate per second, of which served is since the latest tick.
-	servedRate, served float64
+	service       serviceMeter
 
 	// The measured cost of one refusal, as in SetRefusalCost; 0 until then.
 	refusalTime, refusalSize float64
 }
 
-// Buckets widen with the wait: 0 is a first attempt, 4 is 1 s, 20 is 25 s.
+// Buckets widen with the wait: 0 is a first attempt, 8 is 1 s, 40 is 25 s.
 func getWaitBucket(waited time.Duration) int {
-	return min(int(math.Ceil(4*math.Sqrt(max(waited.Seconds(), 0)))), waitBucketCount-1)
+	return min(int(math.Ceil(bucketScale*math.Sqrt(max(waited.Seconds(), 0)))), waitBucketCount-1)
 }
 
 // getMaxWait returns the longest wait that getWaitBucket maps to bucket.
-func getMaxWait(bucket int) time.Duration { return time.Duration(bucket*bucket) * time.Second / 16 }
+func getMaxWait(bucket int) time.Duration {
+	return time.Duration(bucket*bucket) * time.Second / (bucketScale * bucketScale)
+}
 
 // waitOrder serves the oldest requests first, by a minimum waiting time.
 type waitOrder struct {

@@ -1,8 +1,11 @@
 package admission
 
 import (
+	"math"
 	"testing"
 	"time"
+
+	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 )
 
 func TestEstimateCountsDownAndThenGrowsWithoutAnnouncedCapacity(t *testing.T) {
@@ -10,6 +13,29 @@ func TestEstimateCountsDownAndThenGrowsWithoutAnnouncedCapacity(t *testing.T) {
 	for waitedSeconds, expectedSeconds := range map[time.Duration]time.Duration{0: 60, 25: 35, 40: 20, 90: 90} {
 		if estimate := c.relays["edge-0"].estimateWait(c.now, Client{Waited: waitedSeconds * time.Second}, 2*time.Second); estimate != expectedSeconds*time.Second {
 			t.Errorf("after %d s the estimate is %v, expected %d s", waitedSeconds, estimate, expectedSeconds)
+		}
+	}
+}
+
+func TestEstimateFollowsThePositionInAQueueThatMoves(t *testing.T) {
+	const viewerCount, queuedCount, servedPerSecond, queueAge = 2000, 200, 2, 100
+	c := newTestCluster(1, 1)
+	relay, rate := c.relays["edge-0"], testRates[0]/4
+	for range viewerCount {
+		relay.Open(c.now, "star", ledger.Cost{Kind: ledger.KindViewer, Rate: rate})
+	}
+	q := &relay.queue
+	q.total = queueSize{rate: queuedCount * rate, viewerCount: queuedCount}
+	for index := range queuedCount {
+		q.allStreams.recordArrival(time.Duration(index)*queueAge*time.Second/queuedCount, rate)
+	}
+	q.allStreams.minimumBucket = getWaitBucket(queueAge * time.Second)
+	q.service.newlyServed, relay.forecast.released = servedPerSecond*rate, servedPerSecond*rate
+	relay.observeService(time.Second)
+	for waited := 0.0; waited < queueAge; waited += 8 {
+		estimate := relay.estimateWait(c.now, Client{Waited: scaleDuration(time.Second, waited)}, time.Second).Seconds()
+		if expected := queueAge - waited; math.Abs(estimate-expected) > max(3, 0.1*expected) {
+			t.Errorf("after %.0f s the estimate is %.1f s, expected about %.0f s", waited, estimate, expected)
 		}
 	}
 }
