@@ -25,13 +25,7 @@ class Response(NamedTuple):
 
 def start_relay(node_id: str, mbps: int) -> str:
     """Adds a relay to the deployed cluster, and returns its public address."""
-    address = harness.allocate_address()
-    harness.write_config(
-        node_id,
-        "relay",
-        f"egress_mbps: {mbps}\nrelay: {{tier: {node_id.split('-')[0]}, region: local, "
-        f"public_url: 'http://{address}', public_listen: '{address}'}}",
-    )
+    address = harness.define_relay(node_id, mbps)["public"]
     harness.start_node(node_id)
     harness.wait_until_ready([node_id])
     return address

@@ -4,14 +4,13 @@
 CONTROL=1 adds the certificate to the relays' system trust, with SSL_CERT_FILE.
 """
 
-import os
 import time
 
 import harness as h
 import remote_client as r
 
 if h.IS_CONTROL:
-    os.environ["SSL_CERT_FILE"] = r.CERTIFICATE_PATH
+    h.ENVIRONMENT["SSL_CERT_FILE"] = r.CERTIFICATE_PATH
 urls = r.deploy_https_cluster(("central-0", "central-1", "edge-0", "edge-1"))
 encoder = r.Client(
     (

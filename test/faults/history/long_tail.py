@@ -7,7 +7,6 @@ import harness
 from audience import ResumingViewer, start_relay
 from harness import HIGH, Seller, send_in_background
 
-harness.free_ports = iter(range(25000, 26000))
 SALE = os.environ.get("SALE", "sale")
 
 

@@ -6,27 +6,13 @@ from typing import Any
 import harness
 from audience import ResumingViewer
 
-harness.free_ports = iter(range(25000, 26000))
-
 
 def deploy_regions(central_mbps: int, edge_count: int, edge_mbps: int, origin_mbps: int = 500) -> tuple[list[str], list[str]]:
     """Returns the public addresses of three central relays, and those of the edges."""
-
-    def start_shard(shard: int) -> None:
-        for hall in "ab":
-            harness.write_config(f"origin-{hall}{shard}", "origin", f"egress_mbps: {origin_mbps}\norigin: {{shard: {shard}, hall: {hall}}}")
-            harness.start_node(f"origin-{hall}{shard}")
-
-    harness.start_shard = start_shard
-    central_addresses = harness.deploy_cluster(("central-0", "central-1", "central-2"), central_mbps)
-    edge_addresses = [harness.allocate_address() for _ in range(edge_count)]
-    for index, address in enumerate(edge_addresses):
-        harness.write_config(
-            f"edge-{index}",
-            "relay",
-            f"egress_mbps: {edge_mbps}\nrelay: {{tier: edge, region: region-{index}, "
-            f"public_url: 'http://{address}', public_listen: '{address}'}}",
-        )
+    central_addresses = harness.deploy_cluster(("central-0", "central-1", "central-2"), central_mbps, origin_mbps)
+    edge_addresses = []
+    for index in range(edge_count):
+        edge_addresses.append(harness.define_relay(f"edge-{index}", edge_mbps, region=f"region-{index}")["public"])
         harness.start_node(f"edge-{index}")
     harness.wait_until_ready()
     time.sleep(2)

@@ -12,6 +12,8 @@ import time
 
 import harness as h
 
+import launcher
+
 RELAY_HOST, CLIENT_HOST = "10.9.0.1", "10.9.0.2"
 CERTIFICATE_PATH = f"{h.ROOT}/certificate.pem"
 RESUME_PORT_OFFSET = 1000
@@ -28,34 +30,13 @@ def deploy_https_cluster(relay_ids: tuple[str, ...], relay_mbps: float = 100) ->
         f"openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 90 -subj /CN=relay "
         f"-addext subjectAltName=IP:{RELAY_HOST} -keyout {h.ROOT}/key.pem -out {CERTIFICATE_PATH}"
     )
-    h.run_binary("init", "keys")
-    h.ADMIN_TOKEN = h.run_binary("token", "admin").stdout.decode().strip()
-    h.PUBLISH_TOKEN = h.run_binary("token", "publish", "*").stdout.decode().strip()
-    for (node_id, address), admin_address in zip(h.REPLICAS.items(), h.ADMIN_ADDRESSES):
-        h.write_config(node_id, "directory", f"directory: {{shard_count: 1, admin_listen: '{admin_address}'}}", address)
-        h.run_binary("directory", "--config", f"{node_id}.yaml", "--bootstrap")
-        h.start_node(node_id)
-    h.start_shard(0)
-    urls = {}
+    h.define_site()
     for index, node_id in enumerate(relay_ids):
-        address = f"{RELAY_HOST}:{8000 + index}"
-        urls[node_id] = f"https://{address}"
-        h.write_config(
-            node_id,
-            "relay",
-            f"egress_mbps: {relay_mbps}\nrelay: {{tier: {node_id.split('-')[0]}, region: local, public_url: 'https://{address}', "
-            f"public_listen: '{address}', rtmps_listen: '{RELAY_HOST}:{1936 + index}', "
-            f"tls: {{certificate_file: {CERTIFICATE_PATH}, key_file: {h.ROOT}/key.pem}}}}",
-        )
+        settings = f"rtmps_listen: '{RELAY_HOST}:{1936 + index}', tls: {{certificate_file: {CERTIFICATE_PATH}, key_file: {h.ROOT}/key.pem}}"
         # The group ID lets nftables match the relay's outgoing connections.
-        h.nodes[node_id]["group_id"] = 5000 + index
-        with open(f"{h.ROOT}/{node_id}.log", "ab") as log:
-            h.processes[node_id] = subprocess.Popen(
-                [h.BINARY, "relay", "--config", f"{h.ROOT}/{node_id}.yaml"], stdout=log, stderr=log, group=5000 + index
-            )
-    h.wait_until_ready()
-    h.wait_until(lambda: h.call_admin("/v1/status").get("ready"), "ready status")
-    return urls
+        h.define_relay(node_id, relay_mbps, settings, scheme="https", public=f"{RELAY_HOST}:{8000 + index}", group_id=5000 + index)
+    launcher.start_cluster()
+    return {node_id: h.nodes[node_id]["url"] for node_id in relay_ids}
 
 
 def drop_output(match: str, command_prefix: str = "") -> None:

@@ -11,6 +11,8 @@ import time
 
 from hls_harness import IS_CONTROL, Cluster, PlaylistPoller, join_stream, run_case, start_thread, wait_until
 
+import launcher
+
 STREAM_COUNT = 8
 PROVIDER_SCRIPT = """cd "$(dirname "$0")/instances" || exit 1
 case "$2" in
@@ -36,14 +38,7 @@ def start_cloud_relay(cluster: Cluster) -> str:
     instance = wait_until(lambda: list((root / "instances").glob("[!.]*")), "launch")[0]
     cluster.run_cli("issue-keys", "keys", "cloud")
     shutil.copytree(root / "keys/cloud", root / "cloud-keys")
-    address, public_address, monitor_address = (cluster.allocate_address() for _ in range(3))
-    (root / f"{instance.name}.yaml").write_text(
-        f"version: 1\nid: {instance.name}\nadvertise: {address}\nlisten: {address}\nreplicas: [{cluster.replica_address}]\n"
-        f"monitor_listen: {monitor_address}\nkey_directory: {root}/cloud-keys\ndata_directory: {root}/cloud\negress_mbps: 1000\n"
-        f"relay: {{tier: cloud, region: local, launch_token: '{instance.read_text()}', public_url: 'http://{public_address}', "
-        f"public_listen: '{public_address}'}}\n"
-    )
-    cluster.nodes[instance.name] = {"role": "relay", "url": f"http://{public_address}", "monitor": monitor_address, "command_prefix": []}
+    launcher.define_relay(instance.name, 1000, f"launch_token: '{instance.read_text()}'", tier="cloud", keys=f"{root}/cloud-keys")
     cluster.start_node(instance.name)
     cluster.wait_until_ready(instance.name)
     time.sleep(2)

@@ -64,5 +64,4 @@ def check_numbers(cluster: Cluster) -> tuple[bool, str]:
     return not faults, "; ".join(faults[:5]) or f"both holders agree through the discontinuity numbers {discontinuities}"
 
 
-sys.argv[-1] = UPGRADED_BINARY if os.environ.get("IN_CASE_NAMESPACE") != "1" else os.environ["LATEST_RELEASE_BINARY"]
-run_case(check_numbers)
+run_case(check_numbers, binary=os.environ["LATEST_RELEASE_BINARY"])

@@ -7,19 +7,14 @@ Usage: restore-revokes-later-stream-key.py PATH/TO/vokalo. Exits 1 if the bug is
 
 import base64
 import json
-import os
 import subprocess
 import time
 
 from operator_harness import (
-    ADMIN_ADDRESSES,
     BINARY,
     IS_CONTROL,
-    REPLICAS,
     ROOT,
-    define_node,
-    define_origin,
-    define_relay,
+    deploy_previous_release,
     get_output,
     log,
     nodes,
@@ -27,9 +22,7 @@ from operator_harness import (
     restart_node,
     restore_directory,
     run_command,
-    run_node_command,
     send_request,
-    start_node,
     wait_until_healthy,
 )
 
@@ -50,17 +43,7 @@ def request_grant(token: str) -> int:
     return send_request(nodes["central-1"]["public"], "POST", "/v1/streams/shop/ingest?pin=1", token)[0]
 
 
-previous_binary = os.path.abspath(os.environ["PREVIOUS_BINARY"])
-run_command("init", "keys", binary=previous_binary)
-for (node_id, address), admin_address in zip(REPLICAS.items(), ADMIN_ADDRESSES):
-    define_node(node_id, "directory", f"directory: {{shard_count: 1, admin_listen: '{admin_address}'}}", address)
-define_origin("a", 0), define_origin("b", 0), define_relay("central-1"), define_relay("central-2")
-for node_id, node in nodes.items():
-    node["binary"] = previous_binary
-    if node_id in REPLICAS:
-        run_node_command(node_id, "--bootstrap")
-    start_node(node_id)
-wait_until_healthy()
+previous_binary = deploy_previous_release(("central-1", "central-2"))
 now = int(time.time())
 assert request_grant(sign_token(aud="publish.v1", sub="shop", iat=now if IS_CONTROL else now + 8 * 3600, exp=now + 86400)) == 200
 run_command("stream", "end", "shop", "--revoke", binary=previous_binary)

@@ -35,19 +35,10 @@ def request_reopening() -> dict | None:
     return json.loads(response.read()) if response.status == 200 else None
 
 
-start_node = harness.start_node
-harness.start_node = lambda node_id: start_node(
-    node_id, clock_offset.get_prefix(0 if harness.IS_CONTROL else 3600) if node_id == "central-0" else ()
-)
-harness.deploy_cluster(("central-0",))
+harness.deploy_cluster(("central-0",), command_prefixes={"central-0": clock_offset.get_prefix(0 if harness.IS_CONTROL else 3600)})
 time.sleep(3)
 clock_offset.set_offset(harness.processes["central-0"].pid, 0)
-address = harness.allocate_address()
-harness.write_config(
-    "central-1",
-    "relay",
-    f"egress_mbps: 500\nrelay: {{tier: central, region: local, public_url: 'http://{address}', public_listen: '{address}'}}",
-)
+address = harness.define_relay("central-1", 500)["public"]
 harness.start_node("central-1")
 harness.wait_until_ready()
 time.sleep(3)

@@ -44,9 +44,7 @@ def check_revocation(stream: str) -> list[str]:
     return ["the revocation was confirmed, and a token issued before it still gets a grant"] if status == 200 else []
 
 
-start_node = harness.start_node
-harness.start_node = lambda node_id: start_node(node_id, clock_offset.get_prefix(OFFSET_SECONDS) if node_id == SLOW_ID else ())
-address = harness.deploy_cluster()[0]
+address = harness.deploy_cluster(command_prefixes={SLOW_ID: clock_offset.get_prefix(OFFSET_SECONDS)})[0]
 harness.kill_node("directory-2")
 time.sleep(6)
 while IS_FOLLOWER_CASE and get_leader() == SLOW_ID:
