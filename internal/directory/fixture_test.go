@@ -239,7 +239,20 @@ func (c *testCluster) loadNodeKeys(settings config.Node) *auth.Keys {
 	return keys
 }
 
+// startNode returns a node that sends its field report.
 func (c *testCluster) startNode(settings config.Node) *testNode {
+	return c.startReportingNode(settings, func(node *testNode, includeStreams bool) topology.Report {
+		report := *node.report.Load()
+		if !includeStreams {
+			report.Streams = nil
+		}
+		return report
+	})
+}
+
+func (c *testCluster) startReportingNode(
+	settings config.Node, makeReport func(node *testNode, includeStreams bool) topology.Report,
+) *testNode {
 	keys := c.loadNodeKeys(settings)
 	nodeAgent, err := agent.New(settings, keys, discardLogger)
 	requireNoError(c.t, err)
@@ -247,13 +260,7 @@ func (c *testCluster) startNode(settings config.Node) *testNode {
 	node.publishToken = c.signPublishToken(time.Now())
 	node.report.Store(&topology.Report{Limit: 9e7, Free: 9e7, ReserveFree: 9.3e7})
 	node.stop = startTask(c.t, func(ctx context.Context) {
-		node.runError <- nodeAgent.Run(ctx, func(includeStreams bool) topology.Report {
-			report := *node.report.Load()
-			if !includeStreams {
-				report.Streams = nil
-			}
-			return report
-		})
+		node.runError <- nodeAgent.Run(ctx, func(includeStreams bool) topology.Report { return makeReport(node, includeStreams) })
 	})
 	return node
 }

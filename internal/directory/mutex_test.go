@@ -1,21 +1,11 @@
 package directory_test
 
 import (
-	"bytes"
 	"context"
-	"encoding/gob"
-	"encoding/json"
-	"errors"
-	"flag"
 	"fmt"
-	"io"
-	"os"
-	"os/exec"
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/vokalo-live/vokalo/internal/config"
 	"github.com/vokalo-live/vokalo/internal/directory"
@@ -24,15 +14,11 @@ import (
 
 const (
 	targetStreamCount, targetRelayCount, targetDeletionCount = 40_000, 800, 100_000
-	replicaVariable                                          = "VOKALO_TEST_REPLICA"
 	targetCentralCount                                       = 32
 )
 
-// On shared cores the 800 agents preempt the replica while it holds the mutex.
-var replicaCores = flag.String("replica-cores", "", "cores of the replica in BenchmarkMutexHold, as for taskset")
-
 // restoreAgedDirectory runs one replica from a checkpoint with targetDeletionCount deleted and revoked streams.
-func restoreAgedDirectory(b *testing.B) (*testCluster, *topology.Checkpoint, func() holdTimes) {
+func restoreAgedDirectory(b *testing.B) (*testCluster, *topology.Checkpoint, *replicaProcess) {
 	cluster := startCluster(b, 1, config.Directory{})
 	replica := cluster.replicas[0]
 	replica.stop()
@@ -47,44 +33,9 @@ func restoreAgedDirectory(b *testing.B) (*testCluster, *topology.Checkpoint, fun
 		name := fmt.Sprint("former-seller-", version)
 		checkpoint.Deletions[name], checkpoint.Revocations[name] = topology.Deletion{Epoch: 3, Version: version + 1}, 1
 	}
-	settings := replica.settings
-	settings.DataDirectory = b.TempDir()
-	settings.Listen, settings.Directory.AdminListen = reserveAddresses(b)
-	replica.nodeProxy.target.Store(&settings.Listen)
-	replica.adminProxy.target.Store(&settings.Directory.AdminListen)
-	requireNoError(b, directory.Restore(settings, checkpoint))
-	return cluster, checkpoint, startReplicaProcess(b, settings)
-}
-
-// startReplicaProcess gives the replica a scheduler and a garbage collector of its own, as in production. The result
-// ends it, and returns its mutex_hold_seconds.
-func startReplicaProcess(b *testing.B, settings config.Node) (stop func() holdTimes) {
-	arguments := []string{os.Args[0], "-test.run", "TestReplicaProcess"}
-	if *replicaCores != "" {
-		arguments = append([]string{"taskset", "-c", *replicaCores}, arguments...)
-	}
-	command := exec.CommandContext(b.Context(), arguments[0], arguments[1:]...)
-	var output bytes.Buffer
-	command.Env, command.Stdout, command.Stderr = append(os.Environ(), replicaVariable+"=1"), &output, os.Stderr
-	input, err := command.StdinPipe()
-	requireNoError(b, errors.Join(err, command.Start(), gob.NewEncoder(input).Encode(settings)))
-	return func() (times holdTimes) {
-		requireNoError(b, errors.Join(input.Close(), command.Wait(), json.NewDecoder(&output).Decode(&times)))
-		return times
-	}
-}
-
-// TestReplicaProcess is the program of startReplicaProcess.
-func TestReplicaProcess(t *testing.T) {
-	if os.Getenv(replicaVariable) == "" {
-		t.Skip("only BenchmarkMutexHold runs it")
-	}
-	var settings config.Node
-	requireNoError(t, gob.NewDecoder(os.Stdin).Decode(&settings))
-	registry := prometheus.NewRegistry()
-	startTask(t, func(ctx context.Context) { requireNoError(t, directory.Run(ctx, settings, discardLogger, registry)) })
-	_, err := io.Copy(io.Discard, os.Stdin)
-	requireNoError(t, errors.Join(err, json.NewEncoder(os.Stdout).Encode(readHoldTimes(t, registry))))
+	replica.settings.DataDirectory = b.TempDir()
+	requireNoError(b, directory.Restore(replica.settings, checkpoint))
+	return cluster, checkpoint, startReplicaProcess(b, replica)
 }
 
 // startLoadedOrigin reports every stream, and each checkpoint as erased.
@@ -101,7 +52,7 @@ func startLoadedOrigin(b *testing.B, cluster *testCluster, hall string, stored t
 				stored = sent.CheckpointID
 			}
 			report.Checkpoint = &topology.CheckpointReport{
-				CheckpointID: stored, IsMergeable: true, ErasedVersion: stored.Version,
+				CheckpointID: stored, IsMergeable: true, SavedVersion: stored.Version, ErasedVersion: stored.Version,
 			}
 			origin.report.Store(new(report))
 		}
@@ -142,7 +93,7 @@ func startLoadedRelay(b *testing.B, cluster *testCluster, index int) *testNode {
 // one shard. It covers a restore with its adoption and pruning, deletions and an operator's queries, the loss of 300
 // edges, and that of both origins. Run it with -benchtime 1x.
 func BenchmarkMutexHold(b *testing.B) {
-	cluster, checkpoint, stopReplica := restoreAgedDirectory(b)
+	cluster, checkpoint, process := restoreAgedDirectory(b)
 	var origins, relays []*testNode
 	for index := range targetRelayCount {
 		relays = append(relays, startLoadedRelay(b, cluster, index))
@@ -174,29 +125,7 @@ func BenchmarkMutexHold(b *testing.B) {
 		}
 		operateFor(10 * time.Second)
 	}
-	for unit, value := range stopReplica() {
+	for unit, value := range process.readUsage().MutexHolds {
 		b.ReportMetric(value, unit)
 	}
-}
-
-// holdTimes has the benchmark's metrics, by unit.
-type holdTimes map[string]float64
-
-func readHoldTimes(t *testing.T, registry *prometheus.Registry) holdTimes {
-	times := holdTimes{}
-	families, err := registry.Gather()
-	requireNoError(t, err)
-	for _, family := range families {
-		if family.GetName() != "vokalo_directory_mutex_hold_seconds" {
-			continue
-		}
-		histogram := family.Metric[0].Histogram
-		times["holds"], times["held-s"] = float64(histogram.GetSampleCount()), histogram.GetSampleSum()
-		for _, bucket := range histogram.Bucket {
-			if milliseconds := 1000 * bucket.GetUpperBound(); milliseconds >= 2 && milliseconds <= 10 {
-				times[fmt.Sprintf("over-%.0fms", milliseconds)] = times["holds"] - float64(bucket.GetCumulativeCount())
-			}
-		}
-	}
-	return times
 }
