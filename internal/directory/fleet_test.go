@@ -191,6 +191,9 @@ func (f *fleet) startRelay(relayIndex int) {
 	settings.Relay.Region = fmt.Sprintf("r%02d", relayIndex%fleetRegionCount)
 	node := f.cluster.startReportingNode(settings, func(_ *testNode, includeStreams bool) topology.Report {
 		report := topology.Report{Limit: 9e7, Free: 4e7 * rand.Float64(), ReserveFree: 4.3e7, Viewers: viewerCount}
+		if tier == topology.TierCentral {
+			report.Subscriptions = len(indexes)
+		}
 		if includeStreams {
 			report.Streams = f.listOpenStreams(indexes, func(stream *topology.StreamReport, index int) {
 				switch {

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"context"
+	"iter"
 	"maps"
 	"math"
 	"net"
@@ -14,6 +15,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/directory/admin"
 	"github.com/vokalo-live/vokalo/internal/directory/health"
 	"github.com/vokalo-live/vokalo/internal/directory/leader"
+	"github.com/vokalo-live/vokalo/internal/directory/scan"
 	"github.com/vokalo-live/vokalo/internal/directory/state"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
@@ -77,7 +79,7 @@ func (t *term) observeHealth(status *admin.Status) health.Cluster {
 	return cluster
 }
 
-// streamCountInterval bounds the scans of all streams, which take about 10 ms for 40,000, however many dashboards are open.
+// streamCountInterval bounds the scans of streams, however many dashboards are open.
 const streamCountInterval = time.Second
 
 // streamCounts is the result of one such scan.
@@ -98,7 +100,7 @@ func (t *term) countStreams() *streamCounts {
 		return counts
 	}
 	*counts = streamCounts{expiresAt: now + streamCountInterval, originless: originless}
-	for name, total := range t.scanStreamTotals() {
+	for name, total := range t.scanUncountedStreams(counts) {
 		switch t.classifyStream(name, total, &originless) {
 		case admin.StreamLive:
 			counts.openCount++
@@ -109,6 +111,25 @@ func (t *term) countStreams() *streamCounts {
 		}
 	}
 	return counts
+}
+
+// scanUncountedStreams adds the streams that are simply live to counts, and returns the others. It returns all streams
+// while a shard has no origin. It takes server.mutex itself.
+func (t *term) scanUncountedStreams(counts *streamCounts) iter.Seq2[string, leader.StreamTotal] {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	liveCount, names, isKnown := t.tracker.ListIrregularStreams()
+	if !isKnown || counts.originless != (shardSet{}) {
+		return t.scanStreamTotals()
+	}
+	counts.openCount += liveCount
+	return scan.Locking(&t.mutex, func(yield func(string, leader.StreamTotal) bool) {
+		for _, name := range names {
+			if !yield(name, t.tracker.GetStreamTotals()[name]) {
+				return
+			}
+		}
+	})
 }
 
 // findOldestViewerReport returns the time of the oldest current report that has viewers, or now. It needs server.mutex.

@@ -74,8 +74,8 @@ func (t *Tracker) copyOriginReports(replicated *state.State, now time.Duration) 
 	return reports
 }
 
-func (r *originReports) mergeInputs() map[string]inputReport {
-	inputs := map[string]inputReport{}
+func (r *originReports) mergeInputs(expectedCount int) map[string]inputReport {
+	inputs := make(map[string]inputReport, expectedCount)
 	raiseEndedEpoch := func(name string, epoch uint32) {
 		input := inputs[name]
 		input.endedEpoch = max(input.endedEpoch, epoch)
@@ -139,7 +139,7 @@ func (t *Tracker) PlanShows(
 	replicated *state.State, window, now time.Duration, wallTime time.Time,
 ) (update state.ShowUpdate) {
 	t.Lock.Lock()
-	reports, openShows := t.copyOriginReports(replicated, now), replicated.Shows
+	reports := t.copyOriginReports(replicated, now)
 	gateways := t.copyCutGateways(now)
 	hasAuthority, isUpgraded := t.CheckAuthority(replicated) == nil, replicated.IsUpgraded()
 	update.EndsAdoption = replicated.IsAdopting && hasAuthority && reports.isComplete
@@ -147,16 +147,12 @@ func (t *Tracker) PlanShows(
 	if !hasAuthority {
 		return update
 	}
-	inputs, cutContacts := reports.mergeInputs(), gateways.findLastContacts()
-	for name := range scan.Locking(t.Lock, maps.All(openShows)) {
-		if _, isReported := inputs[name]; !isReported {
-			inputs[name] = inputReport{}
-		}
-	}
+	candidates := t.listShowCandidates(replicated, reports.mergeInputs(len(t.showScan.inputs)))
+	cutContacts := gateways.findLastContacts()
 	timers := make(map[string]showTimer, len(t.showTimers))
 	update.Adopted = map[string]uint32{}
 	inputlessShows, recordings := map[int][]string{}, reports.mergeRecordings()
-	for name, input := range scan.Locking(t.Lock, maps.All(inputs)) {
+	for name, input := range scan.Locking(t.Lock, maps.All(candidates)) {
 		stream, isKnown := replicated.Streams[name]
 		isAdopted := isUpgraded && input.epoch > stream.Epoch
 		if !isKnown && !isAdopted {
@@ -206,6 +202,11 @@ func (t *Tracker) PlanShows(
 		if change.Type != "" {
 			change.Stream, change.Time = name, wallTime
 			update.Changes = append(update.Changes, change)
+		}
+		_, hasAdoption := update.Adopted[name]
+		dependsOnTime := situation.isOpen && !input.isLive || input.isLive && !input.isCurrent
+		if change.Type != "" || hasAdoption || dependsOnTime || situation.isSlow {
+			t.showScan.unsettled = append(t.showScan.unsettled, name)
 		}
 	}
 	for name, byShow := range scan.Locking(t.Lock, maps.All(recordings)) {

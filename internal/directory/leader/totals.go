@@ -72,6 +72,7 @@ func (t *Tracker) sumNextStream(change *reportChange) {
 		return
 	}
 	total := t.streams[name]
+	wasIrregular := total.isIrregular()
 	total.reportCount += added.reportCount - removed.reportCount
 	total.ViewerCount += added.ViewerCount - removed.ViewerCount
 	total.ParentRate += added.ParentRate - removed.ParentRate
@@ -87,6 +88,29 @@ func (t *Tracker) sumNextStream(change *reportChange) {
 	} else {
 		t.streams[name] = total
 	}
+	if total.isIrregular() && !wasIrregular {
+		t.irregularStreams[name] = struct{}{}
+	} else if wasIrregular && !total.isIrregular() {
+		delete(t.irregularStreams, name)
+	}
+}
+
+func (s *StreamTotal) isIrregular() bool {
+	return s.reportCount > 0 && (s.OriginCount <= s.InterruptedCount || s.SlowCount > 0)
+}
+
+// ListIrregularStreams returns the number of streams that are simply live, and the names of the other streams that a
+// node reports or that have an open show. isKnown is false until PlanShows has listed the latter.
+func (t *Tracker) ListIrregularStreams() (liveCount int, names []string, isKnown bool) {
+	names = slices.Collect(maps.Keys(t.irregularStreams))
+	for _, shows := range t.inputlessShows {
+		for _, name := range shows {
+			if _, isReported := t.streams[name]; !isReported {
+				names = append(names, name)
+			}
+		}
+	}
+	return len(t.streams) - len(t.irregularStreams), names, t.inputlessShows != nil
 }
 
 // convertReport returns one report's share of a total.

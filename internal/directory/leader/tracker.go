@@ -104,7 +104,9 @@ type Tracker struct {
 	checkpoints checkpointCache
 	sessions    map[string]*Session
 	streams     map[string]StreamTotal
-	random      *rand.Rand
+	// irregularStreams are those of streams that are slow, or of which no origin receives input.
+	irregularStreams map[string]struct{}
+	random           *rand.Rand
 	// massSilenceStart is the last time at which no node or most nodes were being heard.
 	massSilenceStart time.Duration
 	// idle and settled describe the last PlanMaintenance.
@@ -126,6 +128,7 @@ type Tracker struct {
 	cues           CueBoard
 	ladderStreams  []string
 	showTimers     map[string]showTimer // owned by PlanShows
+	showScan       showScan             // likewise
 	inputlessShows map[int][]string     // by shard; replaced by PlanShows
 	eventSaver     eventSaver
 	deltas         deltaCache
@@ -136,6 +139,7 @@ type Tracker struct {
 func NewTracker(random *rand.Rand) *Tracker {
 	return &Tracker{
 		Lock: scan.NoLock{}, sessions: map[string]*Session{}, streams: map[string]StreamTotal{}, random: random,
+		irregularStreams: map[string]struct{}{},
 	}
 }
 

@@ -33,7 +33,7 @@ func (s *State) deleteRecordings(name string) (uint32, error) {
 	stream, found := s.findStream(name)
 	mayHaveRecordings := max(stream.Epoch, s.InheritedEpochBound) > 0
 	if !found && mayHaveRecordings && segment.ValidateStreamName(name) == nil {
-		s.Streams[name] = stream
+		s.setStream(name, stream)
 	}
 	epoch, err := s.endStream(End{Stream: name})
 	if err == nil && epoch > s.Deletions[name].Epoch {

@@ -21,7 +21,7 @@ func (s *State) boundIssueTimes(now int64) {
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(bounded)) {
-		s.Streams[name] = bounded[name]
+		s.setStream(name, bounded[name])
 		s.appendCheckpointChange(checkpointChange{stream: name})
 	}
 }

@@ -166,7 +166,8 @@ func (s *State) applyRecovery(recovery *Recovery) {
 		return
 	}
 	for _, name := range recovery.Streams {
-		s.Streams[name], _ = s.findStream(name)
+		stream, _ := s.findStream(name)
+		s.setStream(name, stream)
 	}
 	if recovery.IsFinished && s.CheckAdoption() == nil {
 		s.IsRecovering, s.RestoredKeys = false, nil

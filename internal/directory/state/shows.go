@@ -180,7 +180,7 @@ func (s *State) updateShows(update *ShowUpdate) {
 	for name, epoch := range update.Adopted {
 		stream, _ := s.findStream(name)
 		stream.recordUsedEpoch(epoch)
-		s.Streams[name] = stream
+		s.setStream(name, stream)
 	}
 	s.IsAdopting = s.IsAdopting && !update.EndsAdoption
 	for _, change := range update.Changes {
@@ -231,7 +231,7 @@ func (s *State) changeShow(change ShowChange) bool {
 	default:
 		return false
 	}
-	s.Streams[change.Stream] = stream
+	s.setStream(change.Stream, stream)
 	return true
 }
 
@@ -243,7 +243,7 @@ func (s *State) updateRecording(event Event) bool {
 		return false
 	}
 	stream.RecordingUpdatedAt, stream.UpdatedShow = event.Time.UnixMilli(), event.Show
-	s.Streams[event.Stream] = stream
+	s.setStream(event.Stream, stream)
 	return true
 }
 

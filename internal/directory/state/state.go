@@ -159,6 +159,7 @@ type State struct {
 	changes           []change           // the last one made Revision
 	checkpointChanges []checkpointChange // the last one made Lineage.Version
 	deletionOrder     []orderedDeletion  // oldest first
+	streamLog         streamLog
 }
 
 // New returns the state of a new cluster.

@@ -41,6 +41,7 @@ func (s *State) forgetStreams(names []string) {
 		if s.CanForgetStream(name) {
 			s.EpochFloor = max(s.EpochFloor, s.Streams[name].Epoch)
 			delete(s.Streams, name)
+			s.streamLog.add(name)
 		}
 	}
 }
@@ -71,7 +72,7 @@ func (s *State) openStream(open Open) (uint32, error) {
 	if open.NamesShow && stream.Show == 0 {
 		stream.Show = firstEpoch
 	}
-	s.Streams[open.Stream] = stream
+	s.setStream(open.Stream, stream)
 	s.raiseEpochBound(stream.Epoch)
 	return firstEpoch, nil
 }
@@ -113,7 +114,7 @@ func (s *State) endStream(end End) (uint32, error) {
 	if stream.RevokedAt != 0 && s.IsUpgraded() {
 		stream.RevokedEpoch = stream.Epoch
 	}
-	s.Streams[end.Stream] = stream
+	s.setStream(end.Stream, stream)
 	if end.RevokeAt != 0 || s.IsUpgraded() {
 		s.appendCheckpointChange(checkpointChange{stream: end.Stream, endedEpoch: stream.Epoch})
 	}
@@ -129,6 +130,7 @@ func (s *State) endStream(end End) (uint32, error) {
 			}
 		}
 		delete(s.Terminated, oldest)
+		s.streamLog.add(oldest)
 		s.recordChange(change{kind: changedTermination, name: oldest})
 	}
 	return stream.Epoch, nil
