@@ -240,12 +240,20 @@ def fill_with_sellers(address: str, stream_prefix: str, ladder: tuple[tuple[str,
     return sellers
 
 
+def list_local_ports(viewers: list[ResumingViewer]) -> list[int]:
+    """Returns none while a viewer is between two connections."""
+    try:
+        return [viewer.connection.getsockname()[1] for viewer in viewers]
+    except OSError:
+        return []
+
+
 def check_offline_period(viewers: list[ResumingViewer], duration: float) -> list[str]:
     """Takes the network of viewers for duration seconds, and returns the violations of AD4 10 s later."""
+    ports = ", ".join(map(str, harness.wait_until(lambda: list_local_ports(viewers), "connection of every viewer")))
     online_time = time.time() + duration
     for viewer in viewers:
         viewer.online_time = online_time
-    ports = ", ".join(str(viewer.connection.getsockname()[1]) for viewer in viewers)
     subprocess.run(
         [
             "nft",
