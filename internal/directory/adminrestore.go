@@ -51,7 +51,7 @@ func (t *term) checkShardReport(name string) error {
 	for _, node := range t.state.Nodes {
 		isReported = isReported || node.Role == topology.RoleOrigin && node.Shard == shard && t.tracker.GetSession(node).HasStreams()
 	}
-	if isReported && t.tracker.GetStreamTotals()[name].OriginCount == 0 {
+	if isReported && t.tracker.GetStreamTotals().Get(name).OriginCount == 0 {
 		return nil
 	}
 	return fmt.Errorf("%w: the restored directory has yet to learn the broadcasts of shard %d", state.ErrUnavailable, shard)

@@ -79,16 +79,16 @@ func (t *term) awaitsStreamReport(node *state.Node, now time.Duration) bool {
 func (t *term) scanStreamTotals() iter.Seq2[string, leader.StreamTotal] {
 	return func(yield func(string, leader.StreamTotal) bool) {
 		t.mutex.Lock()
-		totals, shows, count := t.tracker.GetStreamTotals(), t.state.Shows, len(t.tracker.GetStreamTotals())
+		totals, shows, count := t.tracker.GetStreamTotals(), t.state.Shows, t.tracker.GetStreamTotals().Len()
 		t.mutex.Unlock()
 		listed := make(map[string]bool, count)
-		for name, total := range scan.Locking(&t.mutex, maps.All(totals)) {
-			if listed[name] = true; !yield(name, total) {
+		for name, total := range scan.Locking(&t.mutex, totals.All()) {
+			if listed[name] = true; !yield(name, *total) {
 				return
 			}
 		}
 		for name := range scan.Locking(&t.mutex, maps.All(shows)) {
-			if !listed[name] && !yield(name, totals[name]) {
+			if !listed[name] && !yield(name, totals.Get(name)) {
 				return
 			}
 		}
@@ -151,7 +151,7 @@ func (t *term) serveStreamList(request *http.Request) (any, error) {
 func (t *term) serveStream(request *http.Request) (any, error) {
 	name := request.PathValue("name")
 	isKnown := func() bool {
-		total := t.tracker.GetStreamTotals()[name]
+		total := t.tracker.GetStreamTotals().Get(name)
 		return total.OriginCount > total.InterruptedCount || t.state.Streams[name].Epoch <= t.state.Terminated[name].Epoch
 	}
 	if err := t.waitForStreamReports(request.Context(), isKnown, topology.RoleOrigin, topology.RoleRelay); err != nil {
@@ -185,7 +185,7 @@ func (t *term) findViewerExcess(now time.Duration) leader.ViewerExcess {
 }
 
 func (t *term) describeStream(name string, originless *shardSet, excess leader.ViewerExcess) admin.Stream {
-	record, total, group := t.state.Streams[name], t.tracker.GetStreamTotals()[name], topology.GetGroup(name)
+	record, total, group := t.state.Streams[name], t.tracker.GetStreamTotals().Get(name), topology.GetGroup(name)
 	stream := admin.Stream{
 		Name: name, Epoch: t.state.GetUsedEpoch(name, record.Epoch), State: t.classifyStream(name, total, originless),
 		Group: group, Shard: t.state.FindStreamShard(name), Holders: []admin.Holder{},

@@ -187,7 +187,7 @@ func (t *term) listCarriedStreams(id string) (streams []topology.StreamReport) {
 	if isOrigin {
 		streams = slices.Clone(streams)
 		for index, stream := range scan.Locking(&t.mutex, slices.All(streams)) {
-			streams[index].Viewers = totals[stream.Stream].ViewerCount
+			streams[index].Viewers = totals.Get(stream.Stream).ViewerCount
 		}
 	}
 	return streams

@@ -51,7 +51,7 @@ func (t *term) checkOnAir(request *protocol.OpenRequest) error {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	reportedEpoch := t.tracker.GetStreamTotals()[request.Stream].GetEpoch()
+	reportedEpoch := t.tracker.GetStreamTotals().Get(request.Stream).GetEpoch()
 	show, isShowOpen := t.state.Shows[request.Stream]
 	end := t.tracker.FindStreamEnd(t.state, request.Stream, t.getElapsed())
 	endedEpoch := max(end.EndedEpoch, t.state.Terminated[request.Stream].Epoch)

@@ -125,7 +125,7 @@ func (t *term) scanUncountedStreams(counts *streamCounts) iter.Seq2[string, lead
 	counts.openCount += liveCount
 	return scan.Locking(&t.mutex, func(yield func(string, leader.StreamTotal) bool) {
 		for _, name := range names {
-			if !yield(name, t.tracker.GetStreamTotals()[name]) {
+			if !yield(name, t.tracker.GetStreamTotals().Get(name)) {
 				return
 			}
 		}

@@ -164,7 +164,7 @@ func (t *Tracker) listHotStreams(replicated *state.State, largeStreams []string)
 	names := slices.AppendSeq(largeStreams, maps.Keys(replicated.HotStreams))
 	slices.Sort(names)
 	for _, name := range slices.Compact(names) {
-		stream := placement.HotStream{Name: name, Group: topology.GetGroup(name), FanOutRate: float64(t.streams[name].ParentRate)}
+		stream := placement.HotStream{Name: name, Group: topology.GetGroup(name), FanOutRate: float64(t.streams.Get(name).ParentRate)}
 		for _, slot := range replicated.HotStreams[name] {
 			stream.Holders = append(stream.Holders, slot.Holder)
 		}

@@ -166,7 +166,7 @@ func (t *Tracker) PlanShows(
 			isWarm:       now >= warmUpDuration,
 			isShardHeard: input.isLive || reports.isShardHeard[replicated.FindStreamShard(name)],
 		}
-		situation.isSlow = t.streams[name].SlowCount > 0
+		situation.isSlow = t.streams.Get(name).SlowCount > 0
 		situation.show, situation.isOpen = replicated.Shows[name]
 		situation.mayAdopt = stream.Show == 0 || (input.wasOpen || input.earlierShow != 0) && hasOnlyNewGrants(replicated, name)
 		// A hall that returns from a pause still reports the input that it had before.

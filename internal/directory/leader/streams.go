@@ -19,7 +19,7 @@ const (
 
 // FillGrant sets the fields of grant that follow from the cluster's state.
 func (t *Tracker) FillGrant(replicated *state.State, grant *auth.Grant, now time.Duration) {
-	total := t.streams[grant.Stream]
+	total := t.streams.Get(grant.Stream)
 	t.headroomClaims.expire(now)
 	grant.AddedShard = replicated.FindAddedShard(grant.Stream, grant.Epoch)
 	grant.Headroom, grant.ReservedBitrate = t.ComputeHeadroom(replicated, grant.Stream), 0
@@ -47,14 +47,14 @@ func (t *Tracker) isAudienceUnknown(replicated *state.State, now time.Duration) 
 // ClaimHeadroom deducts the headroom of a renewed grant from that of other streams. A gateway renews a grant when its
 // broadcaster is about to use the headroom.
 func (t *Tracker) ClaimHeadroom(grant auth.Grant, now time.Duration) {
-	if viewerCount := t.streams[grant.Stream].ViewerCount; viewerCount > 0 {
+	if viewerCount := t.streams.Get(grant.Stream).ViewerCount; viewerCount > 0 {
 		t.headroomClaims.add(grant.Stream, float64(viewerCount)*float64(min(grant.ViewerBitrate, segment.MaxBitrate))/8, now)
 	}
 }
 
 // ComputeHeadroom returns the limits for a grant of stream. There are none for a stream without an audience.
 func (t *Tracker) ComputeHeadroom(replicated *state.State, stream string) (headroom auth.Headroom) {
-	total := t.streams[stream]
+	total := t.streams.Get(stream)
 	if total.ViewerCount > 0 {
 		rate := takeoverFreeShare*t.loads.free + takeoverReserveShare*t.loads.reserve
 		rate -= takeoverFreeShare * t.headroomClaims.sumOthers(stream)
@@ -80,7 +80,7 @@ func (t *Tracker) countViewers(streams []string) map[string]int {
 	}
 	audiences := map[string]int{}
 	for _, stream := range streams {
-		if count := t.streams[stream].ViewerCount; count > 0 {
+		if count := t.streams.Get(stream).ViewerCount; count > 0 {
 			audiences[stream] = int(count)
 		}
 	}
@@ -91,8 +91,8 @@ func (t *Tracker) countViewers(streams []string) map[string]int {
 func (t *Tracker) countAudiences(streams []topology.StreamReport) map[string]int {
 	audiences := map[string]int{}
 	for _, report := range streams {
-		if report.AwaitsUpgrade && t.streams[report.Stream].ViewerCount > 0 {
-			audiences[report.Stream] = int(t.streams[report.Stream].ViewerCount)
+		if report.AwaitsUpgrade && t.streams.Get(report.Stream).ViewerCount > 0 {
+			audiences[report.Stream] = int(t.streams.Get(report.Stream).ViewerCount)
 		}
 	}
 	return audiences
@@ -126,7 +126,7 @@ func (t *Tracker) listIdleStreams(replicated *state.State, now time.Duration) (n
 	}
 	scannedCount := 0
 	for name := range replicated.Streams {
-		if replicated.CanForgetStream(name) && t.streams[name].reportCount == 0 {
+		if replicated.CanForgetStream(name) && t.streams.Get(name).reportCount == 0 {
 			names = append(names, name)
 		}
 		if scannedCount++; len(names) == limit || scannedCount == streamScanLimit {

@@ -10,10 +10,30 @@ import (
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
+// StreamTotals has the total of each stream that a node reports.
+type StreamTotals struct{ byName map[string]*StreamTotal }
+
+// Get returns the zero value for a stream that no node reports.
+func (s StreamTotals) Get(name string) StreamTotal {
+	if total := s.byName[name]; total != nil {
+		return *total
+	}
+	return StreamTotal{}
+}
+
+// Len returns the number of streams.
+func (s StreamTotals) Len() int { return len(s.byName) }
+
+// All returns the totals in no order. The caller must not modify or retain them.
+func (s StreamTotals) All() iter.Seq2[string, *StreamTotal] { return maps.All(s.byName) }
+
 // reportChange is what is left to do after a node has replaced its report of streams.
 type reportChange struct {
 	added, removed []topology.StreamReport // by ascending name
-	isOrigin       bool
+	// addedTotals receives the total of each of added. removedTotals is that of the node's previous change, and saves
+	// most lookups by name.
+	addedTotals, removedTotals []*StreamTotal
+	isOrigin                   bool
 }
 
 func compareReports(a, b topology.StreamReport) int { return cmp.Compare(a.Stream, b.Stream) }
@@ -29,8 +49,9 @@ func SortReports(streams []topology.StreamReport) {
 func (t *Tracker) replaceStreams(session *Session, streams []topology.StreamReport) {
 	SortReports(streams)
 	isOrigin := session.node.Role == topology.RoleOrigin
-	t.reportChanges = append(t.reportChanges, reportChange{streams, session.streams, isOrigin})
-	session.streams = streams
+	totals := make([]*StreamTotal, len(streams))
+	t.reportChanges = append(t.reportChanges, reportChange{streams, session.streams, totals, session.streamTotals, isOrigin})
+	session.streams, session.streamTotals = streams, totals
 }
 
 // SumReports brings the totals up to date. Call it after AnswerHeartbeat and PlanMaintenance, which sum one batch.
@@ -59,19 +80,24 @@ func (t *Tracker) sumNextStream(change *reportChange) {
 		order = compareReports(change.added[0], change.removed[0])
 	}
 	var name string
+	var total *StreamTotal
 	var added, removed StreamTotal
-	if order <= 0 {
-		name, added = change.added[0].Stream, convertReport(&change.added[0], change.isOrigin)
-		change.added = change.added[1:]
-	}
 	if order >= 0 {
 		name, removed = change.removed[0].Stream, convertReport(&change.removed[0], change.isOrigin)
-		change.removed = change.removed[1:]
+		total = change.removedTotals[0]
+		change.removed, change.removedTotals = change.removed[1:], change.removedTotals[1:]
+	}
+	if order <= 0 {
+		name, added = change.added[0].Stream, convertReport(&change.added[0], change.isOrigin)
+		if total == nil {
+			total = t.openTotal(name)
+		}
+		change.addedTotals[0] = total
+		change.added, change.addedTotals = change.added[1:], change.addedTotals[1:]
 	}
 	if added == removed {
 		return
 	}
-	total := t.streams[name]
 	wasIrregular := total.isIrregular()
 	total.reportCount += added.reportCount - removed.reportCount
 	total.ViewerCount += added.ViewerCount - removed.ViewerCount
@@ -84,15 +110,22 @@ func (t *Tracker) sumNextStream(change *reportChange) {
 		total.epoch, total.Bitrates, total.totalBitrate = added.epoch, added.Bitrates, added.totalBitrate
 	}
 	if total.reportCount == 0 {
-		delete(t.streams, name)
-	} else {
-		t.streams[name] = total
+		delete(t.streams.byName, name)
 	}
 	if total.isIrregular() && !wasIrregular {
 		t.irregularStreams[name] = struct{}{}
 	} else if wasIrregular && !total.isIrregular() {
 		delete(t.irregularStreams, name)
 	}
+}
+
+func (t *Tracker) openTotal(name string) *StreamTotal {
+	total := t.streams.byName[name]
+	if total == nil {
+		total = &StreamTotal{}
+		t.streams.byName[name] = total
+	}
+	return total
 }
 
 func (s *StreamTotal) isIrregular() bool {
@@ -105,12 +138,12 @@ func (t *Tracker) ListIrregularStreams() (liveCount int, names []string, isKnown
 	names = slices.Collect(maps.Keys(t.irregularStreams))
 	for _, shows := range t.inputlessShows {
 		for _, name := range shows {
-			if _, isReported := t.streams[name]; !isReported {
+			if _, isReported := t.streams.byName[name]; !isReported {
 				names = append(names, name)
 			}
 		}
 	}
-	return len(t.streams) - len(t.irregularStreams), names, t.inputlessShows != nil
+	return t.streams.Len() - len(t.irregularStreams), names, t.inputlessShows != nil
 }
 
 // convertReport returns one report's share of a total.
@@ -142,6 +175,6 @@ func (s StreamTotal) GetEpoch() uint32 {
 }
 
 // scanTotals releases Tracker.Lock between batches.
-func (t *Tracker) scanTotals() iter.Seq2[string, StreamTotal] {
-	return scan.Yielding(t.Lock, maps.All(t.streams))
+func (t *Tracker) scanTotals() iter.Seq2[string, *StreamTotal] {
+	return scan.Yielding(t.Lock, t.streams.All())
 }

@@ -46,6 +46,7 @@ type Session struct {
 	liveSince       time.Duration           // the first heartbeat of the term, or after a silence
 	previousStreams []topology.StreamReport // see protocol.Heartbeat
 	streams         []topology.StreamReport // by ascending name; never modified
+	streamTotals    []*StreamTotal          // of streams, once its reportChange is summed
 	endedEpochs     map[string]uint32
 	storedEnds      map[string]topology.StoredEnd
 	recordings      []topology.RecordingReport
@@ -103,7 +104,7 @@ type Tracker struct {
 
 	checkpoints checkpointCache
 	sessions    map[string]*Session
-	streams     map[string]StreamTotal
+	streams     StreamTotals
 	// irregularStreams are those of streams that are slow, or of which no origin receives input.
 	irregularStreams map[string]struct{}
 	random           *rand.Rand
@@ -138,7 +139,7 @@ type Tracker struct {
 // NewTracker returns a tracker for which every node that is alive has a new lease.
 func NewTracker(random *rand.Rand) *Tracker {
 	return &Tracker{
-		Lock: scan.NoLock{}, sessions: map[string]*Session{}, streams: map[string]StreamTotal{}, random: random,
+		Lock: scan.NoLock{}, sessions: map[string]*Session{}, streams: StreamTotals{map[string]*StreamTotal{}}, random: random,
 		irregularStreams: map[string]struct{}{},
 	}
 }
@@ -151,8 +152,8 @@ func (t *Tracker) GetSession(node *state.Node) *Session {
 	return nil
 }
 
-// GetStreamTotals returns the totals by stream name. The caller must not modify or retain the map.
-func (t *Tracker) GetStreamTotals() map[string]StreamTotal { return t.streams }
+// GetStreamTotals returns the totals by stream name. Reading them needs Lock.
+func (t *Tracker) GetStreamTotals() StreamTotals { return t.streams }
 
 // RecordHeartbeat renews the lease of node's current incarnation. Without hasStreams, the previous Streams stay valid.
 func (t *Tracker) RecordHeartbeat(node *state.Node, revision uint64, report topology.Report, hasStreams bool, now time.Duration) {

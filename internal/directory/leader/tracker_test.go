@@ -122,12 +122,12 @@ func TestStreamTotalsFollowReportsAndExpiry(t *testing.T) {
 	f.report.Streams = []topology.StreamReport{{Stream: "star", Viewers: 10, ParentRate: 0.1}}
 	f.runFor(time.Second, f.ids)
 	f.runFor(5*time.Second, f.ids[1:])
-	if total := f.tracker.GetStreamTotals()["star"]; total.ViewerCount != 30 {
+	if total := f.tracker.GetStreamTotals().Get("star"); total.ViewerCount != 30 {
 		t.Fatalf("total %+v, expected 30 viewers", total)
 	}
 	f.report.Streams = nil
 	f.runFor(time.Second, f.ids)
-	if totals := f.tracker.GetStreamTotals(); len(totals) != 0 {
+	if totals := f.tracker.GetStreamTotals(); totals.Len() != 0 {
 		t.Fatalf("totals %+v, expected none", totals)
 	}
 }
@@ -256,7 +256,7 @@ func TestStreamCountsAFrozenRelaysViewersOnce(t *testing.T) {
 		return f.tracker.GetSession(node)
 	}
 	requireCount := func(stage string, current, stale []*leader.Session) {
-		if count := f.tracker.GetStreamTotals()["shop"].ViewerCount - leader.NewViewerExcess(current, stale).CountViewers("shop"); count != 5 {
+		if count := f.tracker.GetStreamTotals().Get("shop").ViewerCount - leader.NewViewerExcess(current, stale).CountViewers("shop"); count != 5 {
 			t.Errorf("%s, the stream has %d viewers, expected 5", stage, count)
 		}
 	}

@@ -44,7 +44,7 @@ func BuildObservation(replicated *state.State, tracker *leader.Tracker, now time
 // ConvertSale adds what tracker knows of sale's stream. Of the stated and the live bitrates it takes the
 // higher, since a seller may rehearse at a lower quality.
 func ConvertSale(sale state.Sale, tracker *leader.Tracker) autoscale.Sale {
-	stream := tracker.GetStreamTotals()[sale.Stream]
+	stream := tracker.GetStreamTotals().Get(sale.Stream)
 	bitrates := stream.Bitrates
 	if len(sale.Bitrates) > 0 && slices.Max(sale.Bitrates) > bitrates.Highest {
 		bitrates = topology.BitrateRange{Lowest: slices.Min(sale.Bitrates), Highest: slices.Max(sale.Bitrates)}
@@ -64,9 +64,9 @@ func getViewerRate(bitrate uint64) float64 {
 }
 
 // summarizeStreams sums integers, so that the result does not depend on the map's order.
-func summarizeStreams(streams map[string]leader.StreamTotal) autoscale.Catalog {
+func summarizeStreams(streams leader.StreamTotals) autoscale.Catalog {
 	var streamCount, viewerCount, bitrateSum, watchedBitrateSum uint64
-	for _, stream := range streams {
+	for _, stream := range streams.All() {
 		if highest := stream.Bitrates.Highest; highest > 0 {
 			streamCount, bitrateSum = streamCount+1, bitrateSum+highest
 			viewerCount, watchedBitrateSum = viewerCount+uint64(stream.ViewerCount), watchedBitrateSum+highest*uint64(stream.ViewerCount)
