@@ -127,7 +127,7 @@ func TestChangeIsConfirmedOnlyOnceAnOriginHasSavedIt(t *testing.T) {
 	const revocation = "POST /v1/streams/shop/end?revoke=true"
 	id := cluster.fetchRequestID()
 	cluster.requireAnswer(http.StatusServiceUnavailable, id, revocation)
-	origin.report.Store(&topology.Report{Checkpoint: &topology.CheckpointReport{ErasedVersion: 100}})
+	origin.report.Store(&topology.Report{Checkpoint: &topology.CheckpointReport{SavedVersion: 100}})
 	waitUntil(t, "the change is confirmed", func() bool { statusCode, _ := cluster.sendRequest(id, revocation); return statusCode == http.StatusOK })
 }
 
