@@ -1,5 +1,5 @@
 .DEFAULT_GOAL := help
-.PHONY: test-short test-faults lint-scripts test-upgrade test-saturation audit help build release test-restart test-growth test test-race test-operations test-alerts test-audit fuzz lint test-video chaos simulate-seeds test-mutations bench-edge bench-browser bench-hls bench-cdn bench-latency bench-ingest bench-ladder bench-origin bench-storm bench-fleet
+.PHONY: test-short test-faults lint-scripts test-upgrade test-saturation audit help build release test-restart test-growth test test-race test-operations test-alerts test-audit fuzz lint test-video chaos simulate-seeds test-mutations bench-edge bench-browser bench-hls bench-clips bench-cdn bench-latency bench-ingest bench-ladder bench-origin bench-storm bench-fleet
 
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null)
 SEED ?= $(shell date +%s)
@@ -119,6 +119,9 @@ bench-storm: build ## Flood an HTTPS edge on one core with joins while a peer fa
 bench-latency: build ## Measure capture to screen in Chromium; ARGS takes -srs and -mediamtx binaries
 	npm --prefix web ci --no-audit --no-fund --ignore-scripts --silent
 	go run ./bench/latency $(ARGS)
+
+bench-clips: build ## Play one clip to 3,000 viewers on one edge core beside nginx's cache; ARGS='-mode rewind' rewinds instead
+	go run ./bench/edge -mode clips $(ARGS)
 
 bench-hls: build ## Measure HLS viewers per core beside nginx
 	go run ./bench/edge -hls $(ARGS)

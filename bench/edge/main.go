@@ -38,13 +38,13 @@ type options struct {
 
 var modes = map[string]func(context.Context, *testbed) error{
 	"cpu": compareCPU, "parts": compareParts, "memory": measureMemory, "joins": measureJoins, "delay": measureDelay, "overload": compareOverload, "storm": measureStorm,
-	"browser": compareBrowsers,
+	"browser": compareBrowsers, "clips": compareClips, "rewind": measureRewind,
 }
 
 func main() {
 	var o options
 	allowedCores := listAllowedCores()
-	mode := flag.String("mode", "cpu", "cpu, parts, memory, joins, delay, overload, storm or browser")
+	mode := flag.String("mode", "cpu", "cpu, parts, memory, joins, delay, overload, storm, browser, clips or rewind")
 	flag.StringVar(&o.executable, "binary", "bin/vokalo", "the vokalo binary")
 	flag.IntVar(&o.segmentSize, "size", 0, "bytes per one-second segment (default: by mode)")
 	flag.IntVar(&o.viewerCount, "viewers", 0, "number of viewers (default: by mode)")
@@ -68,7 +68,7 @@ func main() {
 	var err error
 	switch {
 	case modes[*mode] == nil:
-		err = fmt.Errorf("-mode is %q, expected cpu, parts, memory, joins, delay, overload, storm or browser", *mode)
+		err = fmt.Errorf("-mode is %q, expected cpu, parts, memory, joins, delay, overload, storm, browser, clips or rewind", *mode)
 	case o.coreCount <= serverCoreCount || o.firstCore < 0 || o.firstCore+o.coreCount > len(allowedCores) || slices.Contains(allowedCores[o.firstCore:][:o.coreCount], false):
 		err = fmt.Errorf("-cores is %d from %d, expected at least %d consecutive ones of the %d in this process's affinity", o.coreCount, o.firstCore, serverCoreCount+1, runtime.NumCPU())
 	case o.runCount < 1 || o.streamCount < 1 || len(o.listTransports()) == 0:

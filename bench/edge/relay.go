@@ -36,6 +36,7 @@ type server struct {
 	setup
 	address   netip.AddrPort
 	processID int
+	cluster   *cluster.Cluster // nil for another server
 	// With hasPeer, these are the other edge and the public address of the central relay.
 	peer           *cluster.Node
 	centralAddress string
@@ -119,6 +120,7 @@ func (t *testbed) startRelay(ctx context.Context, s setup) (_ *server, err error
 	if err != nil {
 		return nil, err
 	}
+	edge.cluster = local
 	publishers := make([]*client.Publisher, len(s.segmentSizes))
 	edge.address = netip.MustParseAddrPort(cluster.GetPublicAddress(local.GetEndpoint(len(layout.Nodes) - 1)))
 	if s.hasPeer {

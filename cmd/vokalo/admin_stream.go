@@ -25,8 +25,10 @@ func newStreamCommand() *cobra.Command {
 			}
 			return detail, err
 		}, console.PrintStream)
-	return newParentCommand("stream", "List, inspect and end streams, post cues, and delete recordings",
-		newStreamListCommand(), show, newStreamCueCommand(), newStreamEndCommand(), newDeleteRecordingsCommand(), newDeletionCommand())
+	return newParentCommand("stream", "List, inspect and end streams, post cues, and clip, keep or delete recordings",
+		newStreamListCommand(), show, newStreamCueCommand(), newStreamEndCommand(), newDeleteRecordingsCommand(),
+		newDeletionCommand(),
+		newClipCommand(), newKeepCommand(), newReleaseCommand(), newRecordingsCommand())
 }
 
 func describeStreamAction(usage, summary string) *cobra.Command {

@@ -74,22 +74,24 @@ func newRotateKeysCommand() *cobra.Command {
 
 func newTokenCommand() *cobra.Command {
 	scopes := map[string]auth.Scope{"publish": auth.ScopePublish, "play": auth.ScopePlay, "replay": auth.ScopeReplay, "admin": auth.ScopeAdmin}
+	scopes["clip"] = auth.ScopeClip
 	var keyDirectory string
 	var lifetime time.Duration
 	var isJSON bool
 	var publishFlags publishTokenFlags
 	command := &cobra.Command{
-		Use:       "token (publish STREAM | play STREAM | replay STREAM | admin)",
+		Use:       "token (publish STREAM | play STREAM | replay STREAM | clip STREAM ID | admin)",
 		Short:     "Print a signed token; STREAM may be '*' for all streams",
-		Args:      cobra.RangeArgs(1, 2),
-		ValidArgs: []string{"publish", "play", "replay", "admin"},
+		Args:      cobra.RangeArgs(1, 3),
+		ValidArgs: []string{"publish", "play", "replay", "clip", "admin"},
 		RunE: func(command *cobra.Command, arguments []string) error {
 			scope, known := scopes[arguments[0]]
-			if !known || (scope == auth.ScopeAdmin) != (len(arguments) == 1) {
-				return fmt.Errorf("arguments are %q, expected `publish STREAM`, `play STREAM`, `replay STREAM` or `admin`", arguments)
+			if !known || len(arguments) != cmp.Or(map[auth.Scope]int{auth.ScopeAdmin: 1, auth.ScopeClip: 3}[scope], 2) {
+				const expected = "`publish STREAM`, `play STREAM`, `replay STREAM`, `clip STREAM ID` or `admin`"
+				return fmt.Errorf("arguments are %q, expected %s", arguments, expected)
 			}
 			stream := ""
-			if len(arguments) == 2 {
+			if len(arguments) >= 2 {
 				stream = arguments[1]
 				if err := segment.ValidateStreamName(stream); err != nil && stream != auth.AnyStream {
 					return err
@@ -109,6 +111,8 @@ func newTokenCommand() *cobra.Command {
 				token, err = publishFlags.signToken(keys, stream, now, lifetime)
 			case publishFlags.bitrate != "":
 				err = fmt.Errorf("--bitrate applies to publish tokens, not to a %s token", arguments[0])
+			case scope == auth.ScopeClip:
+				token, err = keys.SignClipToken(stream, arguments[2], now, lifetime)
 			default:
 				token, err = keys.SignToken(scope, stream, now, lifetime)
 			}

@@ -25,7 +25,7 @@ import (
 
 func newReplayCommand() *cobra.Command {
 	var relays []string
-	var token, rendition, outputPath, start, end string
+	var token, rendition, outputPath, start, end, clip string
 	var show, epoch, first, last uint32
 	var isPlaylist, isJSON bool
 	command := &cobra.Command{
@@ -52,13 +52,18 @@ func newReplayCommand() *cobra.Command {
 				epochName, name := replay.LatestEpoch, replay.FileName
 				if epoch != 0 {
 					epochName = fmt.Sprint(epoch)
+				} else if clip != "" {
+					epochName = replay.ClipPrefix + url.PathEscape(clip)
 				} else if show != 0 {
 					epochName = fmt.Sprint(replay.ShowPrefix, show)
 				}
 				if isPlaylist {
 					name = replay.PlaylistName
 				}
-				path, query = path+"/"+epochName+"/"+name, url.Values{"rendition": {rendition}, "first": {fmt.Sprint(first)}}
+				path, query = path+"/"+epochName+"/"+name, url.Values{"rendition": {rendition}}
+				if first != 0 {
+					query.Set("first", fmt.Sprint(first))
+				}
 				if command.Flags().Changed("last") {
 					query.Set("last", fmt.Sprint(last))
 				}
@@ -98,6 +103,7 @@ func newReplayCommand() *cobra.Command {
 	flags.StringVarP(&outputPath, "output", "o", "", "write to this file, or to standard output with -")
 	flags.BoolVar(&isPlaylist, "playlist", false, "write an HLS playlist, which contains the token, instead of an MP4 file")
 	flags.Uint32Var(&show, "show", 0, "ID of the show to save, as in the list and in webhook events (default: the latest)")
+	flags.StringVar(&clip, "clip", "", "ID of the clip to save, from vokalo stream clip")
 	flags.Uint32Var(&epoch, "epoch", 0, "the one epoch to save, or the newest to list")
 	flags.Uint32Var(&first, "first", 0, "index of the first segment")
 	flags.Uint32Var(&last, "last", 0, "index of the last segment (default: the last stored)")
@@ -106,7 +112,7 @@ func newReplayCommand() *cobra.Command {
 	flags.StringVar(&rendition, "rendition", "", "name of the rendition (default: the highest)")
 	flags.BoolVar(&isJSON, "json", false, "print the list as JSON")
 	addAuthorityFlag(command)
-	command.MarkFlagsMutuallyExclusive("show", "epoch")
+	command.MarkFlagsMutuallyExclusive("show", "epoch", "clip")
 	command.MarkFlagRequired("relay")
 	return command
 }

@@ -66,7 +66,8 @@ type Keys struct {
 	ticketKeys ticketKeyRing
 	vouchers   voucherStore
 
-	verifiedGrants verificationCache[Grant]
+	verifiedGrants       verificationCache[Grant]
+	verifiedReplayRights verificationCache[ReplayRight]
 	// confirmedTokens has the compact tokens that the directory has verified for this relay, with their streams.
 	confirmedTokens verificationCache[struct{}]
 	// knownCDNTickets outlast a replacement of the ticket key, since playlists that name them stay in use.

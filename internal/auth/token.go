@@ -11,6 +11,7 @@ import (
 
 	"github.com/golang-jwt/jwt/v5"
 
+	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -63,6 +64,7 @@ type claims struct {
 	TokenExtension
 
 	Trust topology.Trust `json:"trust,omitzero"` // with scopeTrust
+	Clip  segment.Span   `json:"clip,omitzero"`  // with ScopeClip
 }
 
 func signClaims(key ed25519.PrivateKey, scope Scope, stream string, c claims) (string, error) {
@@ -103,35 +105,29 @@ func (k *Keys) VerifyToken(token string, scope Scope, stream string) (issuedAt t
 }
 
 func (k *Keys) verifyToken(token string, scope Scope, stream string, option jwt.ParserOption) (issuedAt time.Time, err error) {
-	if token == "" {
-		return time.Time{}, fmt.Errorf("a %s token is required", scope)
-	}
-	c, err := parseClaims(k.getTokenKeys(scope), scope, token, option)
-	switch {
-	case err != nil:
-		return time.Time{}, fmt.Errorf("invalid %s token: %w", scope, err)
-	case c.IssuedAt == nil:
-		return time.Time{}, fmt.Errorf("invalid %s token: claim iat is required", scope)
-	case k.IsInFuture(c.IssuedAt.Unix(), time.Now()):
-		return time.Time{}, fmt.Errorf("invalid %s token: %w", scope, ErrFutureIssueTime)
-	case c.Subject != stream && c.Subject != AnyStream:
-		return time.Time{}, fmt.Errorf("the %s token is for stream %q, not %q", scope, c.Subject, stream)
+	c, err := k.verifyClaims(token, scope, stream, option)
+	if err != nil {
+		return time.Time{}, err
 	}
 	return c.IssuedAt.Time, nil
 }
 
-// replayGrace is how long after its token's expiry an origin still serves a download. The relay refuses to start one.
-const replayGrace = 12 * time.Hour
-
-// VerifyReplayToken is an origin's check of a token that a relay has passed on. It returns the token's stream, which
-// may be AnyStream.
-func (k *Keys) VerifyReplayToken(token string) (stream string, err error) {
-	options := []jwt.ParserOption{jwt.WithExpirationRequired(), jwt.WithLeeway(replayGrace)}
-	c, err := parseClaims(k.getTokenKeys(ScopeReplay), ScopeReplay, token, options...)
-	if err != nil {
-		return "", fmt.Errorf("invalid %s token: %w", ScopeReplay, err)
+func (k *Keys) verifyClaims(token string, scope Scope, stream string, option jwt.ParserOption) (claims, error) {
+	if token == "" {
+		return claims{}, fmt.Errorf("a %s token is required", scope)
 	}
-	return c.Subject, nil
+	c, err := parseClaims(k.getTokenKeys(scope), scope, token, option)
+	switch {
+	case err != nil:
+		return claims{}, fmt.Errorf("invalid %s token: %w", scope, err)
+	case c.IssuedAt == nil:
+		return claims{}, fmt.Errorf("invalid %s token: claim iat is required", scope)
+	case k.IsInFuture(c.IssuedAt.Unix(), time.Now()):
+		return claims{}, fmt.Errorf("invalid %s token: %w", scope, ErrFutureIssueTime)
+	case c.Subject != stream && c.Subject != AnyStream:
+		return claims{}, fmt.Errorf("the %s token is for stream %q, not %q", scope, c.Subject, stream)
+	}
+	return c, nil
 }
 
 // getTokenKeys returns the keys that may sign for scope. Each key that is tried costs a verification, so the likelier comes first.

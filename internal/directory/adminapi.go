@@ -56,8 +56,9 @@ func allowOtherOrigins(handler http.Handler) http.Handler {
 func (s *server) requireAdminToken(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(requestTimeout)) // both HTTP versions support it
-		_, isCueToken := s.verifyCueToken(request)
-		if _, err := s.keys.VerifyToken(auth.GetRequestToken(request), auth.ScopeAdmin, ""); err != nil && !isCueToken {
+		_, isSellerToken := s.verifySellerToken(request)
+		if _, err := s.keys.VerifyToken(auth.GetRequestToken(request), auth.ScopeAdmin, ""); err != nil &&
+			!isSellerToken {
 			writer.Header().Set("WWW-Authenticate", "Bearer")
 			writeJSON(writer, http.StatusUnauthorized, admin.Error{Message: auth.ExplainAdminTokenError(err)})
 			return
@@ -119,6 +120,13 @@ func (s *server) newLeaderAdminHandler() *http.ServeMux {
 		"GET /v1/sales":                        (*term).serveSaleList,
 		"POST /v1/sales":                       requireCheckpoint((*term).serveSaleAddition),
 		"DELETE /v1/sales/{id}":                requireCheckpoint((*term).serveSaleRemoval),
+
+		"GET /v1/streams/{name}/recordings":           (*term).serveRecordings,
+		"POST /v1/streams/{name}/clips":               requireCheckpoint((*term).serveClipCreation),
+		"DELETE /v1/streams/{name}/clips/{clip}":      requireCheckpoint((*term).serveClipRelease),
+		"DELETE /v1/streams/{name}/shows/{show}":      requireStreamRecords(requireCheckpoint((*term).serveShowDeletion)),
+		"PUT /v1/streams/{name}/shows/{show}/keep":    requireCheckpoint(newShowHandler(state.KeepShow)),
+		"DELETE /v1/streams/{name}/shows/{show}/keep": requireCheckpoint(newShowHandler(state.ReleaseShow)),
 	} {
 		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 			var reply any

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -17,11 +18,20 @@ import (
 // cueTimeout covers an edge's first report of a new broadcaster, and its next heartbeat.
 const cueTimeout = 6 * time.Second
 
-// verifyCueToken accepts a request that posts a cue with a publish token of its stream, which a backend can sign.
-func (s *server) verifyCueToken(request *http.Request) (right auth.PublishRight, ok bool) {
+var sellerRequests = []string{"POST cues", "POST clips", "DELETE clips/ID", "GET recordings"}
+
+func newRevokedTokenError(stream string) error {
+	return fmt.Errorf("%w: the publish token of stream %q has been revoked", leader.ErrForbidden, stream)
+}
+
+// verifySellerToken accepts a request for cues or clips with a publish token of its stream, which a backend can sign.
+func (s *server) verifySellerToken(request *http.Request) (right auth.PublishRight, ok bool) {
 	path, hasPrefix := strings.CutPrefix(request.URL.Path, "/v1/streams/")
 	stream, resource, _ := strings.Cut(path, "/")
-	if request.Method != http.MethodPost || !hasPrefix || resource != "cues" {
+	if id, isClip := strings.CutPrefix(resource, "clips/"); isClip && !strings.Contains(id, "/") {
+		resource = "clips/ID"
+	}
+	if !hasPrefix || !slices.Contains(sellerRequests, request.Method+" "+resource) {
 		return right, false
 	}
 	right, err := s.keys.VerifyPublishToken(auth.GetRequestToken(request), stream)
@@ -46,7 +56,7 @@ func (t *term) serveCue(request *http.Request) (any, error) {
 		return nil, fmt.Errorf("%w: no gateway has reported video of stream %q for %v",
 			state.ErrConflict, stream, cueTimeout)
 	}
-	return admin.CueReceipt{ID: posted.ID}, nil
+	return admin.CueReceipt{ID: posted.ID, Show: t.state.GetGrantedShow(stream)}, nil
 }
 
 func (t *term) postCue(request *http.Request, stream string) (*leader.PostedCue, error) {
@@ -58,7 +68,7 @@ func (t *term) postCue(request *http.Request, stream string) (*leader.PostedCue,
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", state.ErrInvalid, err)
 	}
-	right, isPublishToken := t.verifyCueToken(request)
+	right, isPublishToken := t.verifySellerToken(request)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	record, isKnown := t.state.Streams[stream]
@@ -66,7 +76,7 @@ func (t *term) postCue(request *http.Request, stream string) (*leader.PostedCue,
 		return nil, fmt.Errorf("%w: stream %q", state.ErrNotFound, stream)
 	}
 	if isPublishToken && record.IsRevoked(right.IssuedAt.Unix()) {
-		return nil, fmt.Errorf("%w: the publish token of stream %q has been revoked", leader.ErrForbidden, stream)
+		return nil, newRevokedTokenError(stream)
 	}
 	posted, err := t.cueRequests.postOnce(stream, getRequestID(request), t.number, t.getElapsed(), func() (*leader.PostedCue, error) {
 		return t.tracker.GetCueBoard().Post(t.state, stream, data, time.Now())

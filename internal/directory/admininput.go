@@ -24,16 +24,17 @@ type changeInput struct {
 
 // changeInputs has an entry for each pattern of newLeaderAdminHandler that takes any input.
 var changeInputs = map[string]changeInput{
-	"DELETE /v1/nodes/{id}":        {parameters: []string{incarnationCondition}},
-	"POST /v1/nodes/{id}/drain":    {parameters: []string{incarnationCondition}},
-	"POST /v1/nodes/{id}/undrain":  {parameters: []string{incarnationCondition}},
-	"POST /v1/streams/{name}/end":  {parameters: []string{"revoke", epochCondition}},
-	"POST /v1/streams/{name}/cues": {hasBody: true},
-	"PATCH /v1/policy":             {hasBody: true},
-	"POST /v1/trust/withdrawals":   {hasBody: true},
-	"PUT /v1/shards":               {hasBody: true},
-	"POST /v1/sales":               {hasBody: true},
-	"DELETE /v1/sales/{id}":        {parameters: []string{digestCondition}},
+	"DELETE /v1/nodes/{id}":         {parameters: []string{incarnationCondition}},
+	"POST /v1/nodes/{id}/drain":     {parameters: []string{incarnationCondition}},
+	"POST /v1/nodes/{id}/undrain":   {parameters: []string{incarnationCondition}},
+	"POST /v1/streams/{name}/end":   {parameters: []string{"revoke", epochCondition}},
+	"POST /v1/streams/{name}/cues":  {hasBody: true},
+	"POST /v1/streams/{name}/clips": {hasBody: true},
+	"PATCH /v1/policy":              {hasBody: true},
+	"POST /v1/trust/withdrawals":    {hasBody: true},
+	"PUT /v1/shards":                {hasBody: true},
+	"POST /v1/sales":                {hasBody: true},
+	"DELETE /v1/sales/{id}":         {parameters: []string{digestCondition}},
 }
 
 // requireDefinedInput must precede forwardToLeader, whose proxy drops malformed parameters, and whose leader may run a

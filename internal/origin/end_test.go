@@ -210,7 +210,6 @@ func TestRepeatedEndIsAcknowledged(t *testing.T) {
 	}
 }
 
-// This is a known issue: a hall checks a backfill against the end of its grant only until a later epoch is attached.
 func TestEndFencesTheBackfillsOfItsRangeAfterTheNextShowBegins(t *testing.T) {
 	shard := newShard(t)
 	gateway := shard.startHall("a", storetest.NewDisk()).dialIngest()
@@ -218,6 +217,7 @@ func TestEndFencesTheBackfillsOfItsRangeAfterTheNextShowBegins(t *testing.T) {
 	requireNoError(t, err)
 	ended := gateway.open("shop", 1, wire.OpenAccepted, setResume, func(request *wire.Open) { request.Grant = grant })
 	gateway.Send(wire.Close{ID: ended.id, Ended: true})
+	gateway.requireStoredEnd(ended.id)
 	openBackfill := func(id uint64) wire.OpenOutcome {
 		ladder := wire.LadderTerms{Continues: 1}
 		gateway.Send(wire.Open{ID: id, Grant: grant, Broadcast: makeBroadcast(2), Ladder: ladder, IsBackfill: true})
@@ -226,8 +226,13 @@ func TestEndFencesTheBackfillsOfItsRangeAfterTheNextShowBegins(t *testing.T) {
 	if outcome := openBackfill(100); outcome != wire.OpenSuperseded {
 		t.Fatalf("before the next show, the outcome is %d, expected OpenSuperseded", outcome)
 	}
-	gateway.open("shop", 257, wire.OpenAccepted, setResume)
-	if openBackfill(101) == wire.OpenAccepted {
-		t.Skip("expected failure: the hall accepts a backfill of an epoch that the end of its grant has fenced")
+	next := gateway.open("shop", 257, wire.OpenAccepted, setResume)
+	if outcome := openBackfill(101); outcome != wire.OpenSuperseded {
+		t.Fatalf("during the next show, the outcome is %d, expected OpenSuperseded", outcome)
+	}
+	gateway.Send(wire.Close{ID: next.id, Ended: true})
+	gateway.requireStoredEnd(next.id)
+	if outcome := openBackfill(102); outcome != wire.OpenSuperseded {
+		t.Fatalf("after the next show, the outcome is %d, expected OpenSuperseded", outcome)
 	}
 }

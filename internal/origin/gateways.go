@@ -1,8 +1,11 @@
 package origin
 
 import (
+	"time"
+
 	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/link"
+	"github.com/vokalo-live/vokalo/internal/origin/history"
 	"github.com/vokalo-live/vokalo/internal/origin/ingest"
 	"github.com/vokalo-live/vokalo/internal/origin/store"
 	"github.com/vokalo-live/vokalo/internal/wire"
@@ -36,11 +39,17 @@ func (o *Origin) serveIngest(conn *link.Conn) {
 // asynchronousStore implements ingest.Store.
 type asynchronousStore struct {
 	*store.Store
-	slots chan struct{}
+	slots    chan struct{}
+	outlines *history.OutlineWriter
 }
 
-func newAsynchronousStore(opened *store.Store) asynchronousStore {
-	return asynchronousStore{opened, make(chan struct{}, maxIndexReadCount)}
+func newAsynchronousStore(opened *store.Store, outlines *history.OutlineWriter) asynchronousStore {
+	return asynchronousStore{opened, make(chan struct{}, maxIndexReadCount), outlines}
+}
+
+func (s asynchronousStore) Append(record *store.Record, done func(error)) error {
+	s.outlines.AddRecord(record, time.Now())
+	return s.Store.Append(record, done)
 }
 
 func (s asynchronousStore) ReadIndex(read func(ingest.Index)) {

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -78,6 +79,7 @@ type Origin struct {
 	store        *store.Store
 	checkpoints  *checkpointDriver
 	changes      *history.ChangeLog
+	outlines     *history.OutlineWriter
 	recentReader *repair.RecentReader
 	budget       *repair.Budget
 	repairer     *repair.Repairer
@@ -108,24 +110,30 @@ func Open(options Options) (*Origin, error) {
 	options.Store.OnDamage, options.Store.OnFileLoss = damage.Add, damage.RequestComparison
 	options.Store.OnChange = func(key store.Key) { changes.Add(key, time.Now()) }
 	options.Store.QueueBytes = int64(min(writeQueueTime.Seconds()*options.Node.IngressRate, maxWriteQueueBytes))
+	var keeper atomic.Pointer[checkpoint.Keeper]
+	options.Store.KnowsOrders = func() bool { return keeper.Load() != nil && keeper.Load().CheckDeletions() == nil }
 	opened, err := store.Open(options.FileSystem, options.Store, options.Logger)
 	if err != nil {
 		return nil, err
 	}
 	o := &Origin{
 		node: options.Node, keys: options.Keys, logger: options.Logger, store: opened, pacer: history.NewPacer(), readResources: options.ReadResources,
-		changes: changes, recentReader: repair.NewRecentReader(opened),
-		budget:      repair.NewBudget(options.Node.IngressRate, time.Now()),
-		egress:      budget.NewLimiter(EgressShare * options.Node.EgressRate),
-		readBatcher: readBatcher{conns: map[*link.Conn]struct{}{}},
+		changes: changes, outlines: history.NewOutlineWriter(opened.Append),
+		recentReader: repair.NewRecentReader(opened),
+		budget:       repair.NewBudget(options.Node.IngressRate, time.Now()),
+		egress:       budget.NewLimiter(EgressShare * options.Node.EgressRate),
+		readBatcher:  readBatcher{conns: map[*link.Conn]struct{}{}},
 	}
 	o.checkpoints = newCheckpointDriver(options, opened, loaded)
+	keeper.Store(o.checkpoints.Keeper)
 	liveTable := live.NewOriginTable()
 	o.hall = ingest.New(ingest.Options{
-		Node: o.node, Keys: o.keys, Store: newAsynchronousStore(opened), LiveTable: liveTable, Now: time.Now, Logger: o.logger, Registerer: options.Registerer,
+		Node: o.node, Keys: o.keys, Store: newAsynchronousStore(opened, o.outlines), LiveTable: liveTable,
+		Now: time.Now, Logger: o.logger, Registerer: options.Registerer,
 		GetView:         func() *topology.View { return o.directory.GetView() },
 		GetEndedEpoch:   o.checkpoints.GetEndedEpoch,
 		GetBannedEpoch:  o.checkpoints.GetBannedEpoch,
+		IsDeleted:       opened.IsDeleted,
 		IsPeerReachable: func() bool { return o.repairer.IsPeerReachable() },
 		HandleAttach:    func(rate float64) { o.budget.AddBroadcast(rate, time.Now()) },
 		HandleDurable:   options.Store.OnChange,
@@ -180,7 +188,7 @@ func (o *Origin) Serve(ctx context.Context, listener net.Listener, directory Dir
 	repairOptions.Bulk, repairOptions.Timeout = true, repair.LinkTimeout
 	historyOptions.Bulk, historyOptions.Timeout, historyOptions.HeartbeatInterval = true, history.LinkTimeout, history.LinkHeartbeatInterval
 	historyServer := &history.Server{
-		Keys:  o.keys,
+		Keys: o.keys, Outlines: o.outlines,
 		Store: o.store, Changes: o.changes, Pacer: o.pacer, HasCaughtUp: o.hasCaughtUp, GetStatus: o.getHistoryStatus,
 		MayLackRecords: o.peerLag.mayLackRecords.Load, GetView: o.directory.GetView, GetComparedPeerID: o.repairer.GetComparedPeerID,
 		GetCheckpoint: o.checkpoints.Get, WaitForDeletions: o.checkpoints.waitForDeletions,
@@ -294,6 +302,7 @@ func (o *Origin) runControlLoop(ctx context.Context) {
 			o.peerLag.addObservation(time.Now(), peerObservation{
 				isPeerAlive: o.findPeer().Alive, isInSync: o.repairer.IsInSync(), isDiskFull: o.store.IsSpaceExhausted(),
 			})
+			o.outlines.CloseIdlePages(time.Now())
 			totalEgress := o.egress.GetTotal()
 			o.budget.AddLiveBytes(int(ackShare * (totalEgress - countedEgress)))
 			countedEgress = totalEgress

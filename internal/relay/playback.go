@@ -4,22 +4,42 @@ import (
 	"net/http"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/link"
+	"github.com/vokalo-live/vokalo/internal/origin/history"
+	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 	"github.com/vokalo-live/vokalo/internal/relay/discovery"
 	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 	"github.com/vokalo-live/vokalo/internal/relay/replay"
+	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
-// Replay gets what is free at the lowest priority, up to maxReplayShare of the link.
+// Replay's reads and files get what is free at the lowest priority, up to maxReplayShare of the link.
 const maxReplayShare = 0.25
 
 // addPlaybackRoutes serves replay, discovery and HEAD requests.
 func (r *relay) addPlaybackRoutes(mux *http.ServeMux, keys *auth.Keys) {
 	(&discovery.Server{Self: r.self, GetView: r.directory.GetView, CheckReadiness: r.checkReadiness}).AddRoutes(mux)
 	addHeadRoutes(mux, r.Edge.CheckAccess)
-	replay.NewServer(replay.Options{
-		PublicURL: r.self.PublicURL, Keys: keys, GetView: r.directory.GetView,
-		GetSpareRate: r.getReplayRate, Logger: r.logger,
-	}).AddRoutes(mux)
+	r.replay = replay.NewServer(replay.Options{
+		NodeID: r.self.ID, PublicURL: r.self.PublicURL, Keys: keys, GetView: r.directory.GetView,
+		Ledger: r.Admission, GetSpareRate: r.getReplayRate,
+		CountKeptConnections: r.HLS.CountKeptConnections, Logger: r.logger,
+	})
+	r.replay.AddRoutes(mux)
+}
+
+// serveSession answers x if it belongs to a running session or to an admitted player of a recording.
+func (r *relay) serveSession(x *delivery.Exchange) bool {
+	return r.replay.ServePlayer(x) || r.ServeSession(x)
+}
+
+// newReplayHandler serves recordings to other relays, after all live media.
+func (r *relay) newReplayHandler() link.Handler {
+	options := link.Options{
+		Keys: r.keys, NodeID: r.self.ID, Limiter: r.Limiter, Bulk: true,
+		Timeout: history.LinkTimeout, HeartbeatInterval: history.LinkHeartbeatInterval,
+	}
+	return link.Handler{Options: options, Roles: []topology.Role{topology.RoleRelay}, Serve: r.replay.ServeChild}
 }
 
 // getReplayRate returns 0 on a relay that is full or not accepting.

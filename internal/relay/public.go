@@ -74,7 +74,7 @@ func (l publicListeners) close() {
 
 func (r *relay) newPublicServer(handler http.Handler, listeners publicListeners, settings config.Relay, keys *auth.Keys, registerer prometheus.Registerer) *httpserver.PublicServer {
 	return httpserver.NewPublic(httpserver.PublicOptions{
-		Engine: r.Engine, ServeSession: r.ServeSession, Serve: r.ServeRequest, Handler: answerPreflights(handler),
+		Engine: r.Engine, ServeSession: r.serveSession, Serve: r.ServeRequest, Handler: answerPreflights(handler),
 		HasSession: r.HasSession, IsUnknown: r.Edge.IsUnknownTarget, EntryURL: settings.PublicURL,
 		TLS: keys.AddNodeCertificate(listeners.certificate.NewConfig()), GetTicketKeys: keys.DeriveTLSTicketKeys,
 		MaxRequestRate: cmp.Or(settings.MaxRequestRate, defaultMaxRequestRate),

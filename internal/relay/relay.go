@@ -28,6 +28,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/relay/gateway"
 	"github.com/vokalo-live/vokalo/internal/relay/gateway/forwarding"
 	"github.com/vokalo-live/vokalo/internal/relay/hls"
+	"github.com/vokalo-live/vokalo/internal/relay/replay"
 	"github.com/vokalo-live/vokalo/internal/relay/upstream"
 	"github.com/vokalo-live/vokalo/internal/relay/whip"
 	"github.com/vokalo-live/vokalo/internal/relay/wiring"
@@ -47,6 +48,7 @@ type relay struct {
 	directory *agent.Agent
 	gateway   *gateway.Gateway
 	public    *httpserver.PublicServer
+	replay    *replay.Server
 
 	encoders     *encoder.Adapter
 	whip         *whip.Server
@@ -116,7 +118,7 @@ func Run(ctx context.Context, node config.Node, logger *slog.Logger, registerer 
 		Options: r.GetParentLinkOptions(),
 		Roles:   []topology.Role{topology.RoleRelay},
 		Serve:   r.Parent.Serve,
-	}}, logger)
+	}, link.ServiceHistory: r.newReplayHandler()}, logger)
 	go r.gateway.Run(serving)
 	go r.runControlLoop(serving, registerer)
 	logger.Info("relay started", "tier", node.Relay.Tier, "public_url", r.self.PublicURL, "resume_url", r.self.GetResumeURL())

@@ -7,7 +7,7 @@ import (
 )
 
 // MaxClassCount bounds the classes of a Model.
-const MaxClassCount = 9
+const MaxClassCount = 11
 
 // Load is the amount of each class, in any unit: clients, or bytes per second. The caller defines the indexes.
 type Load [MaxClassCount]float64

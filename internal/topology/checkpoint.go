@@ -30,10 +30,13 @@ func (l Lineage) Includes(other CheckpointID) bool {
 	return other == CheckpointID{} || other.DirectoryID == l.DirectoryID && other.Version <= l.Version
 }
 
-// Deletion is an operator's order to delete the segments of a stream's epochs up to Epoch.
+// Deletion is an operator's order to delete the segments of a stream's epochs up to Epoch, which may be 0, with
+// the orders for its later ones.
 type Deletion struct {
 	Epoch   uint32 `json:"epoch"`
 	Version uint64 `json:"version"` // of the first checkpoint that has it
+	// Orders need state version 4.
+	Orders *RecordingOrders `json:"orders,omitempty"`
 }
 
 // VersionSpan is the checkpoint versions above After, up to Until. The zero value is empty.
@@ -54,11 +57,13 @@ type Checkpoint struct {
 	// field, as it does Terminations, and so keeps getting whole ones.
 	IsMergeable bool `json:"mergeable,omitempty"`
 	// HasVersion3Fields: it has every field that state version 3 added. An origin of release 547cd82 drops them, and this.
-	HasVersion3Fields bool       `json:"version3_fields,omitempty"`
-	Shards            ShardTable `json:"shards"`
-	TargetShardCount  int        `json:"target_shard_count,omitempty"`
-	Policy            Policy     `json:"policy"`
-	Trust             Trust      `json:"trust,omitzero"`
+	HasVersion3Fields bool `json:"version3_fields,omitempty"`
+	// HasOrders: it has every Deletion.Orders. An origin of release 0001eadc drops them, and this.
+	HasOrders        bool       `json:"has_orders,omitempty"`
+	Shards           ShardTable `json:"shards"`
+	TargetShardCount int        `json:"target_shard_count,omitempty"`
+	Policy           Policy     `json:"policy"`
+	Trust            Trust      `json:"trust,omitzero"`
 	// EpochBound is at least every epoch that had been issued.
 	EpochBound uint32 `json:"epoch_bound"`
 
@@ -140,7 +145,7 @@ func (c *Checkpoint) lowerRevocations(source *Checkpoint) {
 }
 
 func mergeDeletions(base, changes map[string]Deletion) map[string]Deletion {
-	return mergeHighest(base, changes, func(a, b Deletion) bool { return a.Epoch > b.Epoch })
+	return mergeHighest(base, changes, Deletion.replaces)
 }
 
 // GetMissingDeletions returns a span with the omitted and the waived versions. c may be nil.
@@ -263,6 +268,9 @@ type CheckpointReport struct {
 	IsMergeable  bool `json:"mergeable,omitempty"` // see Checkpoint
 	// LacksVersion3Fields is never set by an origin that cannot store them; see Checkpoint.
 	LacksVersion3Fields bool `json:"lacks_version3_fields,omitempty"`
+	// AppliesOrders: the origin knows RecordingOrders. Only then can it report that it LacksOrders; see Checkpoint.
+	AppliesOrders bool `json:"applies_orders,omitempty"`
+	LacksOrders   bool `json:"lacks_orders,omitempty"`
 	// AcceptsDeletionPages is always set. Only a leader of release 0001eadc reads it.
 	AcceptsDeletionPages bool        `json:"accepts_deletion_pages,omitempty"`
 	MissingDeletions     VersionSpan `json:"missing_deletions,omitzero"` // see Checkpoint.GetMissingDeletions

@@ -233,8 +233,8 @@ func TestSevenPlayersOnAPageOverHTTPS(t *testing.T) {
 	files := slices.DeleteFunc(evaluateScript[[]string](t, p, listFiles), func(path string) bool {
 		return strings.HasPrefix(path, "/v1/")
 	})
-	if slices.Sort(files); !slices.Equal(files, []string{"/player/player.js", "/player/watch.js"}) {
-		t.Errorf("the watch page loaded %q, expected two scripts", files)
+	if slices.Sort(files); !slices.Equal(files, []string{"/player/watch.js"}) {
+		t.Errorf("the watch page loaded %q, expected one script", files)
 	}
 	// The page's own player and six more use the native protocol, and the last uses hls.js.
 	evaluateScript[chromedp.Void](t, p, fmt.Sprintf(`import("/player/player.js").then(({ Player }) => {

@@ -20,11 +20,15 @@ var (
 )
 
 var getPlayerBundle = sync.OnceValues(func() ([]byte, error) { return bundleModule(files, "player") })
+var getWatchBundle = sync.OnceValues(func() ([]byte, error) { return bundleModule(files, "watch") })
 
-// readFile returns a file as it is served. player.js includes the modules that it imports.
+// readFile returns a file as it is served. player.js and watch.js include the modules that they import.
 func readFile(name string) ([]byte, error) {
-	if name == "player.js" {
+	switch name {
+	case "player.js":
 		return getPlayerBundle()
+	case "watch.js":
+		return getWatchBundle()
 	}
 	return files.ReadFile(name)
 }

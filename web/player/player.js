@@ -19,7 +19,8 @@ import { Viewer } from "./viewer.js";
 /** @import {ViewerListener} from "./viewer.js" */
 
 /**
- * @typedef {JoinOptions & {mode?: Mode, bufferSeconds?: number, Hls?: typeof Hls, replay?: string}} PlayerOptions
+ * @typedef {JoinOptions & {mode?: Mode, bufferSeconds?: number, Hls?: typeof Hls} & ReplayOptions} PlayerOptions
+ * @typedef {{replay?: string, startDate?: number}} ReplayOptions
  * @typedef {Pick<ViewerListener, "onStatus" | "onConnect">} Listener
  */
 
@@ -53,6 +54,8 @@ export class Player extends EventTarget {
   #viewer = null;
   /** @type {{getLatency(): number} | null} */
   #clock = null;
+  /** @type {Replay | null} */
+  #replay = null;
   /** @type {Status} what the transport has last reported */
   #transportStatus = this.status;
   #isFrozen = false;
@@ -86,15 +89,15 @@ export class Player extends EventTarget {
   /**
    * Leaves the current stream and plays another in the same element, with the same mode, sound and listeners.
    * @param {string} stream
-   * @param {Pick<PlayerOptions, "token" | "replay">} [options] without a token, the previous one is used
+   * @param {Pick<PlayerOptions, "token" | "replay" | "startDate">} [options] without a token, the previous one is used
    */
-  setStream(stream, { token = this.#options.token, replay } = {}) {
+  setStream(stream, { token = this.#options.token, replay, startDate } = {}) {
     this.#checkStream(stream);
     this.#stopStream();
     this.#controller = new AbortController();
-    this.#options = { ...this.#options, stream, token, replay };
+    this.#options = { ...this.#options, stream, token, replay, startDate };
     this.status = this.#transportStatus = { state: "connecting" };
-    this.rendition = this.cue = this.#viewer = this.#clock = null;
+    this.rendition = this.cue = this.#viewer = this.#clock = this.#replay = null;
     this.renditions = [];
     this.#isFrozen = false;
     this.#startStream();
@@ -157,6 +160,23 @@ export class Player extends EventTarget {
   /** Returns the seconds from the current frame's capture until now, or NaN. */
   getLatency() {
     return this.#clock?.getLatency() ?? NaN;
+  }
+
+  /** Returns the date of a recording's current position, in Unix milliseconds, or NaN. */
+  getDate() {
+    return this.#replay?.getDate() ?? NaN;
+  }
+
+  /**
+   * Seeks in a recording. A date outside it means its start or its end.
+   * @param {number} date in Unix milliseconds
+   */
+  seekToDate(date) {
+    if (!Number.isFinite(date) || this.#options.replay === undefined) {
+      throw new TypeError(`date is ${date}, expected Unix milliseconds and a player with options.replay`);
+    }
+    this.#options.startDate &&= date; // until there is a #replay
+    this.#replay?.seekToDate(date);
   }
 
   /** Closes the connection and detaches from the element. No event follows. */
@@ -242,7 +262,8 @@ export class Player extends EventTarget {
       throw new Error("This browser cannot show live video.");
     }
     if (options.replay !== undefined) {
-      return new Replay(video, { ...options, replay: options.replay }, cues, listener.onStatus, signal).run();
+      this.#replay = new Replay(video, { ...options, replay: options.replay }, cues, listener.onStatus, signal);
+      return this.#replay.run();
     }
     if (this.transport === "native") {
       return this.#runNative(options, cues, listener, signal, preload);

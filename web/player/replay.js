@@ -1,4 +1,4 @@
-// Plays a stored broadcast from its replay playlist (docs/hls.md), with seeking and cues.
+// Plays a stored broadcast from its replay playlist (docs/recordings.md), with seeking and cues.
 
 import { Answer } from "./body.js";
 import { findCodecs, findStartTime, parseCues, startsWithKeyframe } from "./boxes.js";
@@ -6,12 +6,12 @@ import { attachSource, formatMimeType, getMediaSourceClass, TIMELINE_START_SECON
 import { HedgeBudget, sleep } from "./damping.js";
 import { skipHole, startPlaying, watchPicture } from "./element.js";
 import { Entrance } from "./entrance.js";
-import { parseReplayPlaylist } from "./m3u8.js";
 import { raceCandidates, UNREACHABLE } from "./race.js";
+import { parseReplayPlaylist } from "./replayplaylist.js";
 
 /** @import {CueSchedule} from "./cues.js" */
 /** @import {JoinOptions, Status} from "./entrance.js" */
-/** @import {StoredSegment} from "./m3u8.js" */
+/** @import {StoredSegment} from "./replayplaylist.js" */
 /** @import {Refusal} from "./race.js" */
 
 /** A hall reads the header of every segment of a playlist. */
@@ -24,6 +24,9 @@ const FINAL_CODES = ["bad_request", "unauthorized", "not_found"];
 const FORWARD_BUFFER_SECONDS = 15;
 const BACK_BUFFER_SECONDS = 40;
 const POLL_INTERVAL_MS = 100;
+/** A playlist that grows is requested again only when this little of it is left to play. */
+const RELOAD_MARGIN_SECONDS = 5;
+const RELOAD_INTERVAL_MS = 1000;
 /** The furthest that a picture's keyframe is searched, as by a relay. */
 const MAX_KEYFRAME_DISTANCE = 30;
 
@@ -39,17 +42,22 @@ export class Replay {
   #relays;
   /** @type {StoredSegment[]} */
   #segments = [];
+  #isEnded = true;
+  #loadedAt = 0;
+  /** Unix milliseconds of a seek that waits for the playlist, or NaN. */
+  #pendingDate;
   /** The segments from #firstIndex up to #nextIndex were appended in one run. */
   #firstIndex = 0;
   #nextIndex = 0;
   /** No frame has been appended since the latest discontinuity or seek. */
   #needsOffset = false;
+  #type = "";
   #initResource = "";
   #init = new Uint8Array(0);
 
   /**
    * @param {HTMLVideoElement} video
-   * @param {JoinOptions & {replay: string}} options
+   * @param {JoinOptions & {replay: string, startDate?: number}} options
    * @param {CueSchedule} cues
    * @param {(status: Status) => void} reportStatus
    * @param {AbortSignal} signal
@@ -58,6 +66,7 @@ export class Replay {
     this.#video = video;
     this.#options = options;
     this.#relays = options.relays;
+    this.#pendingDate = options.startDate ?? NaN;
     this.#cues = cues;
     this.#reportStatus = reportStatus;
     this.#signal = signal;
@@ -73,30 +82,93 @@ export class Replay {
     video.addEventListener("canplay", () => startPlaying(video), { signal, once: true });
     watchPicture(video, (isFrozen) => isFrozen && this.#restartDecoder(), signal);
     await this.#entrance.refreshToken();
-    const resource = `broadcasts/${encodeURIComponent(this.#options.replay)}/index.m3u8`;
-    const parameters = { rendition: this.#options.rendition ?? "" };
-    const playlist = await this.#download(resource, parameters, PLAYLIST_STAGGER_MS);
+    await this.#loadPlaylist();
     if (!getMediaSourceClass()) {
-      video.src = this.#entrance.listRelays()[0] + this.#entrance.formatTarget(resource, parameters);
+      video.addEventListener("loadedmetadata", () => this.#applySeek(), { signal, once: true });
+      video.src = this.#entrance.listRelays()[0] + this.#entrance.formatTarget(...this.#getPlaylistResource());
       return;
     }
-    this.#segments = parseReplayPlaylist(new TextDecoder().decode(playlist));
-    const codecs = findCodecs(await this.#download(this.#segments[0].init));
+    const codecs = findCodecs(await this.#download(this.#findSegment(this.#pendingDate).init));
     const source = await attachSource(video);
-    const buffer = source.addSourceBuffer(formatMimeType(codecs));
-    const last = this.#segments[this.#segments.length - 1];
-    source.duration = last.start + last.duration;
+    const buffer = source.addSourceBuffer((this.#type = formatMimeType(codecs)));
+    source.duration = this.#getDuration();
+    this.#applySeek();
     while (!signal.aborted) {
       await this.#fillBuffer(source, buffer);
     }
   }
 
+  /** Returns the date of the element's position in Unix milliseconds, or NaN. */
+  getDate() {
+    const { currentTime } = this.#video;
+    const segment = this.#segments.findLast(({ start }) => start <= currentTime);
+    return this.#pendingDate || (segment ? segment.date + 1000 * (currentTime - segment.start) : NaN);
+  }
+
+  /** @param {number} date in Unix milliseconds */
+  seekToDate(date) {
+    this.#pendingDate = date;
+    const last = this.#segments.at(-1);
+    const isListed = last && (this.#isEnded || date < last.date || !getMediaSourceClass());
+    if (isListed && this.#video.readyState >= HTMLMediaElement.HAVE_METADATA) {
+      this.#applySeek();
+    }
+  }
+
+  #applySeek() {
+    if (!Number.isNaN(this.#pendingDate)) {
+      const { start, date, duration } = this.#findSegment(this.#pendingDate);
+      const offset = Math.min(Math.max((this.#pendingDate - date) / 1000, 0), duration);
+      this.#video.currentTime = start + offset + TIMELINE_START_SECONDS;
+      this.#pendingDate = NaN;
+    }
+  }
+
+  /** Returns the first segment for a date before all, and for NaN. @param {number} date */
+  #findSegment(date) {
+    return this.#segments.findLast((segment) => segment.date <= date) ?? this.#segments[0];
+  }
+
+  #getDuration() {
+    const last = this.#segments[this.#segments.length - 1];
+    return last.start + last.duration;
+  }
+
+  /** @returns {[string, Record<string, string>]} */
+  #getPlaylistResource() {
+    const { replay, startDate, rendition = "" } = this.#options;
+    return [`broadcasts/${encodeURIComponent(replay)}/${startDate ? "event" : "index"}.m3u8`, { rendition }];
+  }
+
+  /** A reload adds only what follows the last segment, since another relay may list ones that were stored late. */
+  async #loadPlaylist() {
+    const text = new TextDecoder().decode(await this.#download(...this.#getPlaylistResource(), PLAYLIST_STAGGER_MS));
+    const { segments, isEnded } = parseReplayPlaylist(text);
+    const last = this.#segments.at(-1);
+    for (const segment of segments.filter(({ date }) => !last || date > last.date + 500 * last.duration)) {
+      this.#segments.push(last ? { ...segment, start: this.#getDuration() } : segment);
+    }
+    this.#isEnded = isEnded;
+    this.#loadedAt = performance.now();
+  }
+
+  #needsReload() {
+    const isNearEnd = this.#video.currentTime > this.#getDuration() - RELOAD_MARGIN_SECONDS;
+    const isDue = isNearEnd && performance.now() - this.#loadedAt > RELOAD_INTERVAL_MS;
+    return !this.#isEnded && (isDue || !Number.isNaN(this.#pendingDate));
+  }
+
   /**
-   * Takes one step: a new run after a seek, the next segment, or a wait.
+   * Takes one step: a reload, a new run after a seek, the next segment, or a wait.
    * @param {MediaSource} source
    * @param {SourceBuffer} buffer
    */
   async #fillBuffer(source, buffer) {
+    if (this.#needsReload()) {
+      await this.#loadPlaylist();
+      source.duration = Math.max(source.duration, this.#getDuration());
+    }
+    this.#applySeek();
     const { currentTime } = this.#video;
     const index = Math.max(
       this.#segments.findLastIndex(({ start }) => start <= currentTime),
@@ -107,7 +179,7 @@ export class Replay {
       await this.#startRun(buffer, index);
     } else if (next && next.start < currentTime + FORWARD_BUFFER_SECONDS) {
       await this.#appendNext(buffer, await this.#download(next.media));
-    } else if (!next && source.readyState === "open") {
+    } else if (!next && this.#isEnded && source.readyState === "open") {
       source.endOfStream();
     } else {
       this.#skipHole();
@@ -142,6 +214,10 @@ export class Replay {
     if (init !== this.#initResource) {
       this.#initResource = init;
       this.#init = await this.#download(init);
+      const type = formatMimeType(findCodecs(this.#init));
+      if (type !== this.#type) {
+        buffer.changeType((this.#type = type)); // as when an encoder with AAC follows one with Opus
+      }
       buffer.appendBuffer(this.#init);
       await waitForEvent(buffer, "updateend");
     }

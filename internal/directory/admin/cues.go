@@ -8,7 +8,9 @@ import (
 
 // CueReceipt is the answer to a cue that the stream's gateway has been sent.
 type CueReceipt struct {
-	ID uint32 `json:"id"`
+	// ID and Show are its position, from which a ClipRequest counts.
+	ID   uint32 `json:"id"`
+	Show uint32 `json:"show,omitempty"`
 }
 
 // PostCue has the JSON object data written into the stream's video.

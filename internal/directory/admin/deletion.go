@@ -8,8 +8,9 @@ import (
 
 // Deletion is the progress of the deletion of a stream's recordings.
 type Deletion struct {
-	Stream string `json:"stream"`
-	Epoch  uint32 `json:"epoch"` // the highest that is deleted
+	Stream string   `json:"stream"`
+	Epoch  uint32   `json:"epoch"`           // all up to this one are deleted
+	Shows  []uint32 `json:"shows,omitempty"` // the later ones that are deleted
 	// UnconfirmedOrigins have not reported that they refuse reads, and UnerasedOrigins that the bytes have left their disks.
 	UnconfirmedOrigins []string `json:"unconfirmed_origins"`
 	UnerasedOrigins    []string `json:"unerased_origins"`

@@ -47,7 +47,8 @@ func (t *Tracker) PrepareCheckpoint(replicated *state.State, stored *topology.Ch
 	}
 	lacksFields := replicated.IsUpgraded() && !stored.IsMergeable && stored.SavedVersion != 0 // upgraded from release 5e76e0c
 	variant := checkpointVariant{replicated.FindCheckpointBase(*stored), replicated.FindMissingDeletions(*stored)}
-	if stored.CheckpointID == current && !lacksFields && !replicated.NeedsVersion3Fields(*stored) && variant.missingDeletions.IsEmpty() {
+	if stored.CheckpointID == current && !lacksFields && !replicated.NeedsDroppedFields(*stored) &&
+		variant.missingDeletions.IsEmpty() {
 		return nil
 	}
 	if cache.id != current {

@@ -58,15 +58,17 @@ func (s *State) raiseEpochBound(epoch uint32) {
 // The lineage must include stored.
 func (s *State) FindCheckpointBase(stored topology.CheckpointReport) uint64 {
 	isInHistory := s.Lineage.Version-stored.Version <= uint64(len(s.checkpointChanges))
-	if stored.IsMergeable && stored.DirectoryID == s.Lineage.DirectoryID && isInHistory && !s.NeedsVersion3Fields(stored) {
+	if stored.IsMergeable && stored.DirectoryID == s.Lineage.DirectoryID && isInHistory &&
+		!s.NeedsDroppedFields(stored) {
 		return stored.Version
 	}
 	return 0
 }
 
-// NeedsVersion3Fields reports whether an origin needs a whole checkpoint, for what release 547cd82 dropped from stored.
-func (s *State) NeedsVersion3Fields(stored topology.CheckpointReport) bool {
-	return stored.LacksVersion3Fields && s.HasVersion(Version3)
+// NeedsDroppedFields reports whether an origin needs a whole checkpoint, for what an earlier release dropped from
+// stored.
+func (s *State) NeedsDroppedFields(stored topology.CheckpointReport) bool {
+	return stored.LacksVersion3Fields && s.HasVersion(Version3) || stored.LacksOrders && s.HasVersion(Version4)
 }
 
 // MakeCheckpoint returns the present checkpoint: unless FindCheckpointBase is 0, only what must be merged into stored.
@@ -75,7 +77,7 @@ func (s *State) MakeCheckpoint(lock sync.Locker, stored topology.CheckpointRepor
 	lock.Lock()
 	checkpoint := &topology.Checkpoint{
 		ClusterID: s.ClusterID, Lineage: s.Lineage, IsMergeable: s.IsUpgraded(), HasVersion3Fields: s.HasVersion(Version3),
-		Policy: s.Policy, Trust: s.Trust, EnrolledKeys: s.listEnrolledKeys(),
+		HasOrders: s.HasVersion(Version4), Policy: s.Policy, Trust: s.Trust, EnrolledKeys: s.listEnrolledKeys(),
 		Shards: s.GetShardTable(), TargetShardCount: s.TargetShardCount, EpochBound: s.EpochBound,
 		OperatorDrains: s.OperatorDrains, RevokedIssueTimes: map[string]int64{}, EarlierRevokedIssueTimes: map[string]int64{},
 		Revocations: map[string]int64{}, Terminations: map[string]uint32{}, Deletions: map[string]topology.Deletion{},

@@ -49,7 +49,8 @@ type Command struct {
 	Open *Open `json:"open,omitempty"`
 	End  *End  `json:"end,omitempty"`
 	// DeleteRecordings names a stream.
-	DeleteRecordings *string `json:"delete_recordings,omitempty"`
+	DeleteRecordings *string         `json:"delete_recordings,omitempty"`
+	OrderRecording   *RecordingOrder `json:"order_recording,omitempty"`
 	// BoundIssueTimes is the present in Unix seconds.
 	BoundIssueTimes int64 `json:"bound_issue_times,omitempty"`
 
@@ -192,6 +193,8 @@ func (s *State) applyChange(command Command) (result Result) {
 		s.setIdentity(*command.Identify)
 	case command.DeleteRecordings != nil:
 		result.Epoch, result.Err = s.deleteRecordings(*command.DeleteRecordings)
+	case command.OrderRecording != nil:
+		result.Err = s.applyRecordingOrder(*command.OrderRecording)
 	case command.SetTargetShardCount != 0:
 		result.Err = s.setTargetShardCount(command.SetTargetShardCount)
 	case command.Activate != nil:

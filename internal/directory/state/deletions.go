@@ -37,21 +37,29 @@ func (s *State) deleteRecordings(name string) (uint32, error) {
 	}
 	epoch, err := s.endStream(End{Stream: name})
 	if err == nil && epoch > s.Deletions[name].Epoch {
-		s.appendCheckpointChange(checkpointChange{stream: name})
-		if s.Deletions == nil {
-			s.Deletions = map[string]topology.Deletion{}
-		}
-		s.Deletions[name] = topology.Deletion{Epoch: epoch, Version: s.Lineage.Version}
-		s.deletionOrder = append(s.deletionOrder, orderedDeletion{name, s.Lineage.Version})
-		s.dropVoidDeletions()
+		s.setDeletion(name, topology.Deletion{Epoch: epoch})
 	}
 	return epoch, err
 }
 
-// orderDeletions derives deletionOrder from Deletions.
+// setDeletion gives deletion the version of a new checkpoint.
+func (s *State) setDeletion(name string, deletion topology.Deletion) {
+	s.appendCheckpointChange(checkpointChange{stream: name})
+	if s.Deletions == nil {
+		s.Deletions = map[string]topology.Deletion{}
+	}
+	s.keptCount += countKept(deletion.GetOrders()) - countKept(s.Deletions[name].GetOrders())
+	deletion.Version = s.Lineage.Version
+	s.Deletions[name] = deletion
+	s.deletionOrder = append(s.deletionOrder, orderedDeletion{name, deletion.Version})
+	s.dropVoidDeletions()
+}
+
+// orderDeletions derives deletionOrder and keptCount from Deletions.
 func (s *State) orderDeletions() {
-	s.deletionOrder = nil
+	s.deletionOrder, s.keptCount = nil, 0
 	for name, deletion := range s.Deletions {
+		s.keptCount += countKept(deletion.GetOrders())
 		s.deletionOrder = append(s.deletionOrder, orderedDeletion{name, deletion.Version})
 	}
 	slices.SortFunc(s.deletionOrder, func(a, b orderedDeletion) int {

@@ -51,6 +51,8 @@ func (c Command) getTarget() string {
 	switch {
 	case c.End != nil || c.DeleteRecordings != nil:
 		return format("stream", c.getStream())
+	case c.OrderRecording != nil:
+		return format("recording "+c.OrderRecording.Span.String()+" of stream", c.OrderRecording.Stream)
 	case c.Activate != nil:
 		return format("node", c.Activate.Node.ID)
 	case c.StartDrain != nil:

@@ -158,6 +158,7 @@ type State struct {
 	// These are not part of a snapshot.
 	changes           []change           // the last one made Revision
 	checkpointChanges []checkpointChange // the last one made Lineage.Version
+	keptCount         int                // of the clips and kept shows in Deletions
 	deletionOrder     []orderedDeletion  // oldest first
 	streamLog         streamLog
 }

@@ -37,7 +37,7 @@ func (c Command) getRequiredVersion() int {
 	switch {
 	case c.ChangePolicy != nil && c.ChangePolicy.Reserve != nil:
 		return Version4
-	case c.Open != nil && c.Open.EpochCount != 0:
+	case c.Open != nil && c.Open.EpochCount != 0, c.OrderRecording != nil:
 		return Version4
 	case c.Request != nil || c.Inherit != nil || c.BoundIssueTimes != 0 || c.Withdraw != nil && c.Withdraw.At != 0,
 		c.UpdateShows != nil && c.UpdateShows.SavesEvents:

@@ -41,9 +41,9 @@ func formatDurationTag(duration time.Duration, isIndependent bool) string {
 	return fmt.Sprintf("#D\n#EXTINF:%.5f,\n", duration.Seconds())
 }
 
-// AppendSegmentTags appends the tags that precede a segment's URI.
-func AppendSegmentTags(buffer []byte, captureTime time.Time, duration time.Duration) []byte {
-	return append(append(buffer, formatDateTag(captureTime)...), formatDurationTag(duration, true)...)
+// AppendDateTag appends the tag that gives the next segment's date.
+func AppendDateTag(buffer []byte, date time.Time) []byte {
+	return append(buffer, formatDateTag(date)...)
 }
 
 // Quirk is a player's departure from the specification that a playlist can make up for.

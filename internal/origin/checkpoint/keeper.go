@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -50,6 +51,7 @@ type Keeper struct {
 
 	mutex     sync.Mutex // orders writers of current, and guards the rest
 	deletions store.Deletions
+	orders    store.Orders
 	// The peer hall has had peerVersion since peerVersionAt.
 	peerVersion   uint64
 	peerVersionAt time.Time
@@ -87,8 +89,9 @@ func (k *Keeper) FollowDirectory(sent *topology.Checkpoint) {
 }
 
 func isLater(next, current *topology.Checkpoint) bool {
-	if next != nil && next.GetID() == current.GetID() { // releases 5e76e0c and 547cd82 stored only a part of it
-		return current != nil && (next.IsMergeable && !current.IsMergeable || next.HasVersion3Fields && !current.HasVersion3Fields)
+	if next != nil && next.GetID() == current.GetID() { // earlier releases stored only a part of it
+		return current != nil && (next.IsMergeable && !current.IsMergeable ||
+			next.HasVersion3Fields && !current.HasVersion3Fields || next.HasOrders && !current.HasOrders)
 	}
 	return next != nil && next.Includes(current.GetID())
 }
@@ -100,12 +103,17 @@ func (k *Keeper) replaceLocked(next, source *topology.Checkpoint) {
 		if deletions == nil {
 			deletions = store.Deletions{}
 		}
+		orders := store.Orders{}
+		maps.Copy(orders, k.orders)
 		for name := range source.Deletions {
+			setOrders(orders, name, next.Deletions[name].GetOrders())
 			deletions[store.HashStream(name)] = next.Deletions[name].Epoch
 			deletions[history.HashTimeline(name)] = next.Deletions[name].Epoch
+			deletions[history.HashOutline(name)] = next.Deletions[name].Epoch
 		}
-		k.deletions = deletions
+		k.deletions, k.orders = deletions, orders
 		k.options.Store.SetDeletions(deletions)
+		k.options.Store.SetOrders(orders)
 	}
 	k.current.Store(next)
 	k.options.OnChange()
@@ -215,7 +223,8 @@ func (k *Keeper) GetReport() *topology.CheckpointReport {
 	current := k.Get()
 	return &topology.CheckpointReport{
 		CheckpointID: current.GetID(), IsMergeable: current != nil && current.IsMergeable,
-		LacksVersion3Fields:  current != nil && !current.HasVersion3Fields,
+		LacksVersion3Fields: current != nil && !current.HasVersion3Fields,
+		AppliesOrders:       true, LacksOrders: current != nil && !current.HasOrders,
 		AcceptsDeletionPages: true, MissingDeletions: current.GetMissingDeletions(),
 		SavedVersion:  k.saved.Load().GetID().Version,
 		ErasedVersion: min(k.erasedVersion.Load(), k.saved.Load().GetID().Version),
@@ -264,7 +273,7 @@ func (k *Keeper) reportMisplacedRecordings(table topology.ShardTable) {
 		if err != nil {
 			continue
 		}
-		stream, _ := history.ParseTimelineName(record.Stream)
+		stream, _, _ := strings.Cut(record.Stream, "/") // a timeline or an outline is stored with its stream
 		if epoch := uint32(keys.First >> 32); table.ListAssignments(stream).FindShard(epoch) != k.options.Shard {
 			k.options.Logger.Error("this disk has recordings that replay looks for on another shard: "+
 				"directory.shard_count or origin.shard has changed",

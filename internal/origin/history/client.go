@@ -38,8 +38,12 @@ type Client struct {
 
 // Dial connects to the link listener of an origin. The keys of any role are accepted; see WithReplayToken.
 func Dial(ctx context.Context, address string, keys *auth.Keys) (*Client, error) {
+	return dialRole(ctx, address, topology.RoleOrigin, keys)
+}
+
+func dialRole(ctx context.Context, address string, role topology.Role, keys *auth.Keys) (*Client, error) {
 	options := link.Options{Keys: keys, NodeID: "history-client", HeartbeatInterval: LinkHeartbeatInterval, Timeout: LinkTimeout}
-	conn, err := link.Dial(ctx, address, topology.RoleOrigin, link.ServiceHistory, options)
+	conn, err := link.Dial(ctx, address, role, link.ServiceHistory, options)
 	if err != nil {
 		return nil, err
 	}
@@ -171,7 +175,12 @@ func (c *Client) read(ctx context.Context, request readRequest, handleUnavailabl
 // ListBroadcasts returns the newest broadcasts of stream that have stored segments and an epoch of
 // at most highestEpoch; 0 means no limit.
 func (c *Client) ListBroadcasts(ctx context.Context, stream string, highestEpoch uint32) (Listing, error) {
-	request := listRequest{Stream: stream, HighestEpoch: cmp.Or(highestEpoch, math.MaxUint32), Token: getReplayToken(ctx)}
+	return c.ListEpochs(ctx, stream, 0, highestEpoch)
+}
+
+// ListEpochs is ListBroadcasts for a caller that needs none below lowestEpoch. The result may still have those.
+func (c *Client) ListEpochs(ctx context.Context, stream string, lowestEpoch, highestEpoch uint32) (Listing, error) {
+	request := listRequest{stream, cmp.Or(highestEpoch, math.MaxUint32), lowestEpoch, getReplayToken(ctx)}
 	return callJSON[Listing](ctx, c, wire.AppendJSONFrame(nil, typeListBroadcasts, request))
 }
 

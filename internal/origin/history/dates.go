@@ -31,6 +31,10 @@ type datesRequest struct {
 	Date   int64            `json:"date,omitempty"` // Unix microseconds, for typeFindDate
 }
 
+func (r *datesRequest) getKeys() store.Range {
+	return store.Range{Stream: store.HashStream(r.Stream), First: uint64(r.First), Last: uint64(r.Last)}
+}
+
 // FindDate returns the last stored segment from first to last, of one epoch, that does not begin after date.
 // Release 0001eadc answers with an error.
 func (c *Client) FindDate(
@@ -54,10 +58,23 @@ func (c *Client) ListTimeline(
 	return entries, err
 }
 
+// ListOutlines returns the outlines that the hall has of its present segments from first to last, of one epoch, in
+// ascending order. It may lack any. Release 0001eadc answers with an error.
+func (c *Client) ListOutlines(
+	ctx context.Context, stream string, first, last segment.Sequence,
+) (outlines []Outline, err error) {
+	request := datesRequest{Stream: stream, Token: getReplayToken(ctx), First: first, Last: last}
+	err = c.call(ctx, wire.AppendJSONFrame(nil, typeListOutlines, request), func(frame wire.Frame) (err error) {
+		outlines, err = appendOutlines(outlines, first.Epoch(), frame.Body)
+		return err
+	})
+	return outlines, err
+}
+
 func (s *session) handleDatesRequest(frame wire.Frame) error {
 	request, err := wire.ParseJSONFrame[datesRequest](frame)
 	if err == nil {
-		err = s.authorizeRead(request.Token, store.Range{Stream: store.HashStream(request.Stream)})
+		err = s.authorizeRead(request.Token, request.getKeys())
 	}
 	switch {
 	case err != nil:
@@ -67,6 +84,8 @@ func (s *session) handleDatesRequest(frame wire.Frame) error {
 		return errors.New("first and last are not segments of one epoch")
 	case frame.Type == typeListTimeline:
 		return s.sendTimeline(&request)
+	case frame.Type == typeListOutlines:
+		return s.sendOutlines(&request)
 	}
 	found, err := s.findDate(&request)
 	s.conn.SendWithPayload(wire.AppendJSONFrame(nil, typeJSON, found), nil)

@@ -25,7 +25,7 @@ func (s *session) listBroadcasts(request listRequest) (Listing, error) {
 			return listing, err
 		}
 		highest, found, err := s.Store.FindFloor(NewKey(stream, epoch, DescriptionIndex))
-		if epoch = segment.Sequence(highest).Epoch(); !found || epoch == 0 {
+		if epoch = segment.Sequence(highest).Epoch(); !found || epoch < max(request.LowestEpoch, 1) {
 			return listing, err
 		}
 		info, err := s.describeBroadcast(stream, epoch)

@@ -24,6 +24,8 @@ const (
 	typeGetRecent      wire.Type = 71 // a store.StreamID; answered by typeRanges
 	typeFindDate       wire.Type = 72 // JSON datesRequest; answered by typeJSON
 	typeListTimeline   wire.Type = 73 // JSON datesRequest; answered by wire.TypeTimeline
+	typeListOutlines   wire.Type = 74 // JSON datesRequest; answered by pages in typePart frames
+	typeReadCached     wire.Type = 75 // JSON CachedRequest; answered by typeJSON and typePart, or by neither
 
 	typeDone        wire.Type = 80
 	typeError       wire.Type = 81 // the message
@@ -125,7 +127,9 @@ type Status struct {
 	CaughtUp        bool   `json:"caught_up"`
 	RepairedRecords uint64 `json:"repaired_records"`
 	// MaxReads is the most times that one rendition of one segment was sent to relays.
-	MaxReads          int    `json:"max_reads"`
+	MaxReads int `json:"max_reads"`
+	// ReplayedCount is the number of payloads that replay and exports have been sent.
+	ReplayedCount     uint64 `json:"replayed_count,omitempty"`
 	CheckpointVersion uint64 `json:"checkpoint_version,omitempty"`
 	// IsCheckpointConfirmed is false while the checkpoint may be that of an old disk.
 	IsCheckpointConfirmed bool                 `json:"checkpoint_confirmed,omitempty"`
@@ -138,7 +142,8 @@ type Status struct {
 type listRequest struct {
 	Stream       string `json:"stream"`
 	HighestEpoch uint32 `json:"highest_epoch"`
-	Token        string `json:"token,omitempty"` // see WithReplayToken
+	LowestEpoch  uint32 `json:"lowest_epoch,omitempty"` // release 0001eadc ignores it
+	Token        string `json:"token,omitempty"`        // see WithReplayToken
 }
 
 type readRequest struct {

@@ -155,6 +155,8 @@ func (s *session) sendRecord(record *store.Record, request readRequest) error {
 	for index, part := range record.Parts {
 		if request.renditions>>index&1 == 0 {
 			part = nil
+		} else if s.class == ClassReplay {
+			s.replayedCount.Add(1)
 		}
 		s.conn.SendWithPayload(wire.AppendFrameHeader(s.frameBuffer[:0], typePart, len(part)), part)
 	}

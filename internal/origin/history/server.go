@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
@@ -15,10 +16,11 @@ import (
 
 // Server answers history and repair requests from one store.
 type Server struct {
-	Keys    *auth.Keys
-	Store   *store.Store
-	Changes *ChangeLog
-	Pacer   *Pacer
+	Keys     *auth.Keys
+	Store    *store.Store
+	Changes  *ChangeLog
+	Outlines *OutlineWriter
+	Pacer    *Pacer
 	// HasCaughtUp reports whether the hall has compared inventories with its peer, and copied the
 	// difference, since it started. Until then its disk may be old, so absence proves nothing.
 	HasCaughtUp   func() bool
@@ -32,6 +34,8 @@ type Server struct {
 	GetView func() *topology.View
 	// WaitForDeletions returns an error if a reader with role could still be sent a deleted recording.
 	WaitForDeletions func(role topology.Role) error
+
+	replayedCount atomic.Uint64
 }
 
 // session is the state of one connection.
@@ -47,10 +51,18 @@ type session struct {
 
 // Serve answers the requests of conn until it fails. The link's options should set Bulk.
 func (s *Server) Serve(conn *link.Conn, class Class) {
+	current := &session{Server: s, conn: conn, class: class, feed: NewFeed(s.Store, s.Changes)}
+	defer current.feed.Close()
+	serveRequests(conn, func(ctx context.Context, request wire.Frame) error {
+		current.ctx = ctx
+		return current.handleRequest(request)
+	})
+}
+
+// serveRequests passes each request of conn to handle, with a context that ends with conn, and ends each answer.
+func serveRequests(conn *link.Conn, handle func(context.Context, wire.Frame) error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	current := &session{Server: s, conn: conn, ctx: ctx, class: class, feed: NewFeed(s.Store, s.Changes)}
-	defer current.feed.Close()
 	requests := make(chan wire.Frame)
 	go func() {
 		defer close(requests)
@@ -58,7 +70,7 @@ func (s *Server) Serve(conn *link.Conn, class Class) {
 		forwardFrames(conn, requests)
 	}()
 	for request := range requests {
-		if err := current.handleRequest(request); err != nil {
+		if err := handle(ctx, request); err != nil {
 			conn.SendWithPayload(wire.AppendFrameHeader(nil, typeError, len(err.Error())), []byte(err.Error()))
 		} else {
 			conn.SendWithPayload(wire.AppendFrameHeader(nil, typeDone, 0), nil)
@@ -70,7 +82,7 @@ func (s *Server) Serve(conn *link.Conn, class Class) {
 }
 
 func (s *session) handleRequest(frame wire.Frame) error {
-	recordingTypes := []wire.Type{typeRead, typeListBroadcasts, typeFindDate, typeListTimeline}
+	recordingTypes := []wire.Type{typeRead, typeListBroadcasts, typeFindDate, typeListTimeline, typeListOutlines}
 	readsRecordings := slices.Contains(recordingTypes, frame.Type)
 	if s.needsToken() && !readsRecordings {
 		return fmt.Errorf("a relay may not send a history request of type %d", frame.Type)
@@ -94,19 +106,25 @@ func (s *session) handleRequest(frame wire.Frame) error {
 		return s.sendRecords(request)
 	case typeListBroadcasts:
 		request, err := wire.ParseJSONFrame[listRequest](frame)
-		if err == nil {
-			err = s.authorizeRead(request.Token, store.Range{Stream: store.HashStream(request.Stream)})
-		}
 		if err != nil {
 			return err
+		}
+		right, err := s.findRight(request.Token, store.HashStream(request.Stream))
+		if err != nil {
+			return err
+		} else if right.IsClip() {
+			request.LowestEpoch = max(request.LowestEpoch, right.Clip.First.Epoch())
+			request.HighestEpoch = min(request.HighestEpoch, right.Clip.Last.Epoch())
 		}
 		listing, err := s.listBroadcasts(request)
 		s.conn.SendWithPayload(wire.AppendJSONFrame(nil, typeJSON, listing), nil)
 		return err
-	case typeFindDate, typeListTimeline:
+	case typeFindDate, typeListTimeline, typeListOutlines:
 		return s.handleDatesRequest(frame)
 	case typeGetStatus:
-		s.conn.SendWithPayload(wire.AppendJSONFrame(nil, typeJSON, s.GetStatus()), nil)
+		status := s.GetStatus()
+		status.ReplayedCount = s.replayedCount.Load()
+		s.conn.SendWithPayload(wire.AppendJSONFrame(nil, typeJSON, status), nil)
 		return nil
 	case typeGetExpired:
 		ranges, err := s.feed.ReadExpired(s.waitForPacer)

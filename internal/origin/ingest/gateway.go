@@ -66,6 +66,8 @@ type attachment struct {
 	queries          []*pendingQuery
 	awaitsCheckpoint bool   // see deferBackfillLocked
 	checkedEpoch     uint32 // the highest ended epoch that checkShowLocked has seen
+
+	isGrantEndChecked bool // by checkGrantEndLocked
 }
 
 // Gateway is the hall's end of one gateway's link. Calls of its methods must not overlap; those of different gateways
@@ -215,7 +217,7 @@ func (h *Hall) decideOpenLocked(opened *attachment) {
 	}
 	endedEpoch := h.findEndedEpoch(stream.name)
 	stream.lowestEpoch = max(stream.lowestEpoch, endedEpoch+1)
-	if h.deferBackfillLocked(opened) {
+	if h.stopDeletedLocked(opened) || h.deferBackfillLocked(opened) {
 		return
 	}
 	result := h.table.open(opened, h.options.Now())

@@ -55,6 +55,8 @@ type Options struct {
 	// GetBannedEpoch returns the highest epoch of stream of which nothing more may be stored, whatever its show.
 	// isConfirmed is false while the checkpoint may be outdated.
 	GetBannedEpoch func(stream string) (epoch uint32, isConfirmed bool)
+	// IsDeleted, if set, is store.Store.IsDeleted.
+	IsDeleted func(store.Key) bool
 	// ReadPeerRecent, which may be nil, passes the peer hall's history.ListRecentSegments to done while this hall may
 	// lack them, and otherwise nil. It may call done before it returns.
 	ReadPeerRecent func(stream store.StreamID, done func([]store.Range))

@@ -8,13 +8,14 @@ import (
 	"github.com/vokalo-live/vokalo/internal/origin/history"
 	"github.com/vokalo-live/vokalo/internal/origin/store"
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
 // showSearchSpan epochs after that of a backfill are searched for the end of its show.
 const showSearchSpan = 64 * auth.EpochRangeSize
 
 // deferBackfillLocked reports whether the answer to opened waits: until the hall knows the operator's ends, and then
-// for checkShowLocked.
+// for checkShowLocked and checkGrantEndLocked.
 func (h *Hall) deferBackfillLocked(opened *attachment) bool {
 	if !opened.isBackfill {
 		return false
@@ -28,7 +29,7 @@ func (h *Hall) deferBackfillLocked(opened *attachment) bool {
 		return true
 	}
 	h.table.refuseBackfills(stream, bannedEpoch)
-	return h.checkShowLocked(opened)
+	return h.checkShowLocked(opened) || h.checkGrantEndLocked(opened)
 }
 
 // reviewBackfillsLocked applies the operator's latest orders to every backfill.
@@ -41,8 +42,18 @@ func (h *Hall) reviewBackfillsLocked() {
 			bannedEpoch, _ := h.options.GetBannedEpoch(backfill.stream.name)
 			h.table.refuseBackfills(backfill.stream, bannedEpoch)
 			h.checkShowLocked(backfill)
+			h.stopDeletedLocked(backfill)
 		}
 	}
+}
+
+// stopDeletedLocked stops a if an operator has deleted its show, and reports whether that is so.
+func (h *Hall) stopDeletedLocked(a *attachment) bool {
+	isDeleted := h.options.IsDeleted != nil && h.options.IsDeleted(history.NewKey(a.stream.id, a.broadcast.Epoch, 0))
+	if isDeleted {
+		h.stopAttachmentLocked(a, wire.OpenTerminated, "an operator has deleted the show")
+	}
+	return isDeleted
 }
 
 // checkShowLocked reports whether an operator's end may concern backfill and has not been checked. It then reads the

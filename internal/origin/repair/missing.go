@@ -28,20 +28,18 @@ func findKeys(local Store, ranges []store.Range, limit int, selectKeys keySelect
 }
 
 // visitMissing selects the keys that local has never stored or has found damaged. A record that is gone is not missing:
-// copying it again would undo retention or a deletion. Only the metadata of retained segments is.
-// In a range of the inventory, which has a Digest, it also selects the keys whose bytes must be compared.
+// copying it again would undo retention or a deletion. Only the metadata of retained segments is, and what an order
+// keeps. In a range of the inventory, which has a Digest, it also selects the keys whose bytes must be compared.
 func visitMissing(local Store, keys store.Range, visit func(store.Key) bool) error {
 	goneLimit, err := local.FindGoneLimit(store.Key{Stream: keys.Stream, Sequence: keys.First})
 	if err != nil {
 		return err
 	}
 	var visitedCount uint64
-	if goneLimit >= keys.First {
-		visitedCount = min(goneLimit, keys.Last) - keys.First + 1
-	}
 	visitUpTo := func(count uint64) bool {
 		for ; visitedCount < count; visitedCount++ {
-			if !visit(store.Key{Stream: keys.Stream, Sequence: keys.First + visitedCount}) {
+			key := store.Key{Stream: keys.Stream, Sequence: keys.First + visitedCount}
+			if (key.Sequence > goneLimit || local.IsKept(key)) && !visit(key) {
 				return false
 			}
 		}
@@ -52,6 +50,7 @@ func visitMissing(local Store, keys store.Range, visit func(store.Key) bool) err
 		if err == nil && listed.State == store.Expired && uint32(listed.Key.Sequence) >= store.FirstMetadataIndex {
 			isMissing, err = local.HasRetainedSegment(listed.Key)
 		}
+		isMissing = isMissing || listed.State == store.Expired && local.IsKept(listed.Key)
 		position := listed.Key.Sequence - keys.First
 		if err != nil || !visitUpTo(position) || isMissing && !visit(listed.Key) {
 			return err

@@ -39,6 +39,7 @@ type Store interface {
 	FindGoneLimit(first store.Key) (uint64, error)
 	AppendPlaceholder(placeholder store.Placeholder, done func(error)) error
 	HasRetainedSegment(key store.Key) (bool, error)
+	IsKept(key store.Key) bool
 	IsUnverified(listed store.Entry) bool
 	NeedsComparison(listed store.Entry) bool
 	MarkVerified() error

@@ -223,6 +223,9 @@ func (b *batcher) addRequest(request appendRequest) (isQueued bool, err error) {
 		return false, ErrExpired
 	}
 	indexed, err := b.findExisting(key)
+	if errors.Is(err, ErrExpired) && !record.IsFromClient && b.store.IsKept(key) {
+		err = nil // the peer hall's copy of a record that is older than this hall's expired ones
+	}
 	if errors.Is(err, ErrExpired) {
 		return false, err
 	} else if err != nil {
@@ -260,7 +263,9 @@ func (b *batcher) addRequest(request appendRequest) (isQueued bool, err error) {
 			return true, nil
 		}
 	}
-	if !key.isMetadata() && b.store.space.getLevel() == spaceExhausted {
+	// Retention frees the space of a kept record only after it has been written again.
+	mayUseReserve := key.isMetadata() || request.isRewrite && b.store.IsKept(key)
+	if !mayUseReserve && b.store.space.getLevel() == spaceExhausted {
 		return false, ErrFull
 	}
 	if indexed != nil && !indexed.isPlaceholder() && !key.isMetadata() {

@@ -22,19 +22,47 @@ func (d Deletions) contains(key Key) bool {
 	return found && !key.isMetadata() && key.getEpoch() <= epoch
 }
 
+// deletionSet is the arguments of the latest SetDeletions and SetOrders.
+type deletionSet struct {
+	epochs Deletions
+	orders Orders
+}
+
+func (d deletionSet) contains(key Key) bool { return d.epochs.contains(key) || d.orders.isDeleted(key) }
+
+// listAddedRanges returns the deleted ranges of d that earlier lacks.
+func (d deletionSet) listAddedRanges(earlier deletionSet) (added []Range) {
+	for stream, epoch := range d.epochs {
+		if earlier.epochs[stream] < epoch {
+			first := uint64(earlier.epochs[stream]+1) << 32
+			added = append(added, Range{Stream: stream, First: first, Last: uint64(epoch)<<32 | math.MaxUint32})
+		}
+	}
+	for stream, orders := range d.orders {
+		for _, keys := range orders.Deleted {
+			if !slices.Contains(earlier.orders[stream].Deleted, keys) {
+				added = append(added, keys)
+			}
+		}
+	}
+	return added
+}
+
 // SetDeletions makes the segments of deletions Expired at once, and Append refuse them. The store does not persist
 // deletions. The caller must not modify it afterwards.
-func (s *Store) SetDeletions(deletions Deletions) { s.files.setDeletions(deletions) }
+func (s *Store) SetDeletions(deletions Deletions) {
+	s.files.changeDeletions(func(set *deletionSet) { set.epochs = deletions })
+}
 
-// IsDeleted reports whether key is part of the latest SetDeletions.
+// IsDeleted reports whether key is part of the latest SetDeletions, or deleted by the latest SetOrders.
 func (s *Store) IsDeleted(key Key) bool { return s.files.getDeletions().contains(key) }
 
 // Erase zeroes every copy of the deleted segments in the log, and frees their blocks if the file system can. It calls
 // pace before each access to the disk. Calls must not overlap, and must return before Close.
 func (s *Store) Erase(ctx context.Context, pace func() error) error {
 	deletions := s.files.getDeletions()
-	if len(deletions) == 0 {
-		s.erased = Deletions{}
+	if len(deletions.epochs)+len(deletions.orders) == 0 {
+		s.erased = &deletions
 		return nil
 	}
 	// Two batches may hold records that were accepted before SetDeletions.
@@ -45,13 +73,10 @@ func (s *Store) Erase(ctx context.Context, pace func() error) error {
 	}
 	pending := pendingFiles{}
 	var streams []StreamID // with a new deletion
-	for stream, epoch := range deletions {
-		if s.erased[stream] < epoch {
-			streams = append(streams, stream)
-			keys := Range{Stream: stream, First: uint64(s.erased[stream]+1) << 32, Last: uint64(epoch)<<32 | math.MaxUint32}
-			if err := s.findUnerased(keys, pending, pace); err != nil {
-				return err
-			}
+	for _, keys := range deletions.listAddedRanges(*cmp.Or(s.erased, &deletionSet{})) {
+		streams = append(streams, keys.Stream)
+		if err := s.findUnerased(keys, pending, pace); err != nil {
+			return err
 		}
 	}
 	orphanFiles := s.orphanFiles.listNumbers()
@@ -71,7 +96,7 @@ func (s *Store) Erase(ctx context.Context, pace func() error) error {
 			s.sweptFiles[number] = swept
 		}
 	}
-	s.erased = deletions
+	s.erased = &deletions
 	return nil
 }
 
@@ -103,14 +128,24 @@ func (s *Store) findUnerased(keys Range, pending pendingFiles, pace func() error
 		if err := pace(); err != nil {
 			return err
 		}
-		// The highest sequence belongs to the latest deletion.
-		if s.erased != nil || !s.hasErasureMark(entries[len(entries)-1]) {
+		if s.erased != nil || !s.areEpochsErased(entries) {
 			// A record that was written twice has its earlier frame in this file or the previous one.
 			pending.addFile(number, entries...)
 			pending.addFile(number - 1)
 		}
 	}
 	return nil
+}
+
+// areEpochsErased checks the last of entries, which ascend, in each epoch, since shows are deleted in any order.
+func (s *Store) areEpochsErased(entries []entry) bool {
+	for index, frame := range entries {
+		isLast := index+1 == len(entries) || entries[index+1].key.getEpoch() != frame.key.getEpoch()
+		if isLast && !s.hasErasureMark(frame) {
+			return false
+		}
+	}
+	return true
 }
 
 // hasErasureMark requires an intact header and zeros at both ends of the record, which a zeroed sector does not produce.
@@ -126,7 +161,7 @@ func (s *Store) hasErasureMark(frame entry) bool {
 }
 
 // eraseFile erases indexed, the deleted frames of file to which the index does not point, and the bytes of no known frame.
-func (s *Store) eraseFile(file logFile, indexed []entry, deletions Deletions, pace func() error) (sweptFile, error) {
+func (s *Store) eraseFile(file logFile, indexed []entry, deletions deletionSet, pace func() error) (sweptFile, error) {
 	swept := sweptFile{size: file.size, hasStream: map[StreamID]bool{}}
 	found, bodies, err := s.listFrames(file, pace)
 	if err != nil {

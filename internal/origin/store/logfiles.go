@@ -37,7 +37,7 @@ type logFiles struct {
 	retentionFloor uint32
 	damaged        map[Key]location // found by reads; removed when the key is appended again
 	lost           map[Key]location // damaged here and in the peer hall; likewise
-	deletions      atomic.Pointer[Deletions]
+	deletions      atomic.Pointer[deletionSet]
 }
 
 func newLogFiles() *logFiles {
@@ -91,9 +91,11 @@ func (l *logFiles) countLost() int {
 	return len(l.lost)
 }
 
-func (l *logFiles) setDeletions(deletions Deletions) {
+func (l *logFiles) changeDeletions(change func(*deletionSet)) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	deletions := l.getDeletions()
+	change(&deletions)
 	l.deletions.Store(&deletions)
 	maps.DeleteFunc(l.lost, l.isObsoleteLocked)
 }
@@ -121,11 +123,11 @@ func (l *logFiles) locate(indexed entry) (logFile, State) {
 	return file, Present
 }
 
-func (l *logFiles) getDeletions() Deletions {
+func (l *logFiles) getDeletions() deletionSet {
 	if deletions := l.deletions.Load(); deletions != nil {
 		return *deletions
 	}
-	return nil
+	return deletionSet{}
 }
 
 // find returns the zero value if there is no such file.

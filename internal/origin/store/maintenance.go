@@ -40,10 +40,13 @@ func (s *Store) runFlusher() {
 	}
 }
 
-// flushAndExpire reports whether retention waits for Options.GetClockLead.
+// flushAndExpire reports whether retention waits for Options.KnowsOrders or Options.GetClockLead.
 func (s *Store) flushAndExpire() (isDeferred bool) {
 	s.handleMaintenanceError(s.flushMemtables())
 	now := time.Now()
+	if s.options.KnowsOrders != nil && s.options.RetainFor > 0 && !s.options.KnowsOrders() {
+		return true
+	}
 	if s.options.GetClockLead != nil && s.options.RetainFor > 0 {
 		lead, isKnown := s.options.GetClockLead(now)
 		if !isKnown {

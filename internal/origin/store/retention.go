@@ -50,8 +50,29 @@ func (s *Store) applyRetention(now time.Time) error {
 	files = files[:min(len(files), maxExpiredFileCount)]
 	floor := selectRetentionFloor(files, s.files.getTotalBytes(), runs[flushedCount-1].lastFile, s.options, now)
 	files = slices.DeleteFunc(files, func(file logFile) bool { return file.number >= floor })
+	var uncopied []Key
+	hasOrders := len(s.files.getDeletions().orders) > 0
+	for index := 0; hasOrders && index < len(files); index++ {
+		keys, hasCopied, err := s.copyKeptSegments(files[index])
+		if errors.Is(err, ErrBusy) || errors.Is(err, ErrFull) {
+			s.logger.Warn("retention cannot copy kept recordings", "file", files[index].getName(), "error", err)
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if uncopied = append(uncopied, keys...); hasCopied { // the copies of one file fit the disk's reserve
+			files, floor = files[:index+1], files[index].number+1
+		}
+	}
 	if mayDelete, err := s.copyMetadata(files); !mayDelete || floor == 0 {
 		return err
+	}
+	s.retentionMutex.Lock()
+	defer s.retentionMutex.Unlock()
+	hasFirstOrder := !hasOrders && len(s.files.getDeletions().orders) > 0
+	if hasFirstOrder || slices.ContainsFunc(uncopied, s.IsKept) { // an order has arrived meanwhile
+		alarm.Signal(s.flushSignal)
+		return nil
 	}
 	if err := createMarker(s.fileSystem, fmt.Sprintf(floorNameFormat, floor, formatVersion)); err != nil {
 		return err

@@ -56,6 +56,8 @@ type Options struct {
 	// GetClockLead, if set, returns how far the local wall clock is ahead. That time does not count towards RetainFor,
 	// and retention waits until it is known. It must not block.
 	GetClockLead func(now time.Time) (lead time.Duration, isKnown bool)
+	// KnowsOrders, if set, reports whether Store.SetOrders is up to date since the start. Retention waits for that.
+	KnowsOrders func() bool
 	// OnDamage is called when a read finds a damaged record. It must not block.
 	OnDamage func(Key)
 	// OnFileLoss is called when a log file turns out to be deleted or truncated. It must not block.
@@ -66,6 +68,8 @@ type Options struct {
 
 // Store is safe for concurrent use.
 type Store struct {
+	retentionMutex sync.Mutex // orders SetOrders and the deletion of log files
+
 	fileSystem FileSystem
 	options    Options
 	logger     *slog.Logger
@@ -87,7 +91,7 @@ type Store struct {
 	clientWrites                                         *clientWrites
 
 	// Owned by Erase.
-	erased     Deletions // nil until it has succeeded
+	erased     *deletionSet // nil until it has succeeded
 	sweptFiles map[uint32]sweptFile
 
 	// uncopiedMetadata, which retention owns, did not fit on the disk before its log file was deleted.

@@ -40,6 +40,8 @@ type responseWriter struct {
 	drained  chan struct{} // also signalled when the exchange closes
 	err      error         // of an earlier write
 
+	connectionState any // when the request arrived
+
 	deadline       time.Time
 	hasOwnDeadline bool
 
@@ -78,7 +80,7 @@ func (x *Exchange) ServeHandler(options *HandlerOptions) {
 		x.upload = newUpload()
 	}
 	x.upload.cancelHandler = cancel
-	x.producer = w
+	x.producer, w.connectionState = w, x.GetConnectionState()
 	request := w.newRequest(parsed).WithContext(ctx)
 	go w.run(request)
 }

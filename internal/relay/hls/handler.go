@@ -72,9 +72,14 @@ func (s *Server) serveRequest(x *delivery.Exchange, r request, likely *session) 
 	now := x.GetWorker().Now()
 	answer := s.begin(&served.exchange, r, x.Method == http.MethodHead, s.convertTime(now))
 	if served.session != nil && served.session != x.GetConnectionState() {
-		x.KeepConnection(served.session, connectionsPerSession*s.countSessions()+s.SpareConnectionCount)
+		x.KeepConnection(served.session, s.CountKeptConnections())
 	}
 	served.respondOrWait(answer, now)
+}
+
+// CountKeptConnections returns how many connections the engine may keep open for sessions.
+func (s *Server) CountKeptConnections() int {
+	return connectionsPerSession*s.countSessions() + s.SpareConnectionCount
 }
 
 func (r *servedRequest) respondOrWait(answer *response, now time.Time) {

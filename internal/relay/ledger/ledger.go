@@ -119,6 +119,7 @@ type Ledger struct {
 	streams map[string]*stream
 	sellers list.List // of *Entry, ordered as stream.viewers
 	holds   holdTable
+	replay  replayMeter
 
 	link      *linkEstimator
 	resources *resource.Model

@@ -49,6 +49,7 @@ type Estimates struct {
 // Observe updates the estimate of each resource.
 func (l *Ledger) Observe(now time.Time, evidence *Evidence) Estimates {
 	isTickLate := l.isTickLate(now)
+	measuredLoad := l.replay.takeLoad(l.getLoad(), now.Sub(l.observedAt))
 	l.observedAt = now
 	l.expireHolds(now)
 	l.acceptedRate = min(l.acceptedRate, l.GetReserved())
@@ -59,7 +60,7 @@ func (l *Ledger) Observe(now time.Time, evidence *Evidence) Estimates {
 	if childCores := l.totals[KindTranscode].Cores; childCores > 0 {
 		sample.CoreLimit = min(sample.CoreLimit, max(l.coreLimit-childCores, minOwnCoreShare*sample.CoreLimit))
 	}
-	condition := l.resources.Observe(sample, l.getLoad(), l.isLate || isTickLate)
+	condition := l.resources.Observe(sample, measuredLoad, l.isLate || isTickLate)
 	estimates := Estimates{
 		Usage: l.resources.GetUsage(l.getLoad()), Cores: l.resources.GetCores(),
 		IntakeCores: l.resources.GetCoresForElasticWork(), RefusalCores: l.resources.GetSustainableCores(),

@@ -13,6 +13,8 @@ const (
 	classGatewayBytes
 	classSubscriptions
 	classParentBytes
+	classReplayResponses
+	classReplayBytes
 	classCount
 )
 
@@ -28,6 +30,9 @@ var initialCosts = [classCount]resource.Cost{
 	classGatewayBytes:  {Cores: 1e-9, Memory: 0.5},
 	classSubscriptions: {Cores: 20e-6, Memory: 1 << 10},
 	classParentBytes:   {Cores: 1e-9, Memory: 0.1},
+
+	classReplayResponses: {Cores: 40e-6, Memory: 8 << 10, Buffers: 4 << 10, Descriptors: 1},
+	classReplayBytes:     {Cores: 0.3e-9, Memory: 0.02, Buffers: 0.5},
 }
 
 // classesByKind has the classes into which the Count, Rate and WriteRate of a Total go.

@@ -22,6 +22,9 @@ const (
 	secondListingTimeout = 500 * time.Millisecond
 )
 
+// absenceCauses ends the refusal of a recording that no hall has.
+const absenceCauses = "is not stored: it was deleted, has expired or never existed"
+
 var errNoHall = errors.New("no hall that has caught up with its peer answered")
 
 // archive reads one stream from its halls, on behalf of one request.
@@ -30,13 +33,17 @@ type archive struct {
 	shards []storedShard // by ascending firstEpoch; empty while the relay has no view
 	reads  *readLimiter
 
-	payloadSize int // of the last payload that was read, or 0
+	lowestEpoch uint32 // a listing may leave out the epochs below it
+	payloadSize int    // of the last payload that was read, or 0
 	// timelineEpochs are those that a hall has listed with history.BroadcastInfo.HasTimeline.
 	timelineEpochs map[uint32]bool
 }
 
 // listShardBroadcasts returns the union of the halls' newest broadcasts up to highestEpoch (0 for no limit), newest first.
-func (a *archive) listShardBroadcasts(ctx context.Context, halls []hall, highestEpoch uint32) ([]history.BroadcastInfo, error) {
+// It may leave out those below lowestEpoch.
+func (a *archive) listShardBroadcasts(
+	ctx context.Context, halls []hall, lowestEpoch, highestEpoch uint32,
+) ([]history.BroadcastInfo, error) {
 	type answer struct {
 		history.Listing
 		err error
@@ -46,7 +53,7 @@ func (a *archive) listShardBroadcasts(ctx context.Context, halls []hall, highest
 	defer cancel()
 	for _, h := range halls {
 		go func() {
-			listing, err := h.listBroadcasts(ctx, a.stream, highestEpoch)
+			listing, err := h.listBroadcasts(ctx, a.stream, lowestEpoch, highestEpoch)
 			answers <- answer{listing, err}
 		}()
 	}

@@ -36,11 +36,11 @@ func (h *countingHall) readSegments(
 	return h.memoryHall.readSegments(ctx, stream, first, last, renditions)
 }
 
-func (h *countingHall) listBroadcasts(ctx context.Context, stream string, epoch uint32) (history.Listing, error) {
+func (h *countingHall) listBroadcasts(ctx context.Context, stream string, _, epoch uint32) (history.Listing, error) {
 	if h.isDeleted.Load() {
 		return history.Listing{CaughtUp: true}, nil
 	}
-	return h.memoryHall.listBroadcasts(ctx, stream, epoch)
+	return h.memoryHall.listBroadcasts(ctx, stream, 0, epoch)
 }
 
 func TestCrowdReadsEachSegmentOnceAndKeepsItsOwnTokens(t *testing.T) {
@@ -59,15 +59,15 @@ func TestCrowdReadsEachSegmentOnceAndKeepsItsOwnTokens(t *testing.T) {
 		}
 		defer response.Body.Close()
 		body, err := io.ReadAll(response.Body)
-		if err != nil || response.StatusCode != http.StatusOK || !strings.HasSuffix(url, "token="+token) {
+		if err != nil || response.StatusCode != http.StatusOK || !strings.Contains(url, token) {
 			t.Errorf("%s: got %d and %v, expected 200 and the player's token", url, response.StatusCode, err)
 		} else if !strings.Contains(url, ".m3u8") {
 			segmentCount.Add(1)
 			return
 		}
 		for line := range strings.Lines(string(body)) {
-			if strings.HasPrefix(line, "http") {
-				fetchAll(strings.TrimSpace(line), token)
+			if next, err := response.Request.URL.Parse(strings.TrimSpace(line)); err == nil && line[0] != '#' {
+				fetchAll(next.String(), token)
 			}
 		}
 	}
@@ -121,7 +121,7 @@ func TestRequestNeverJoinsACallThatHasStarted(t *testing.T) {
 
 func TestCacheIsBoundedInSizeAndTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var cache segmentCache
+		var cache cache[segmentKey, segment.Segment]
 		stored := &segment.Segment{Payload: make([]byte, cacheSize/4)}
 		getKey := func(index int) segmentKey { return segmentKey{rendition: index} }
 		getSize := func() int {
@@ -130,13 +130,13 @@ func TestCacheIsBoundedInSizeAndTime(t *testing.T) {
 			return cache.size
 		}
 		for index := range 10 {
-			cache.setSegment(getKey(index), stored)
-			if cache.findSegment(getKey(0)) == nil || getSize() > cacheSize {
+			cache.setValue(getKey(index), stored, len(stored.Payload))
+			if cache.findValue(getKey(0)) == nil || getSize() > cacheSize {
 				t.Fatalf("with %d bytes, the cache exceeds its size or lacks the segment that is in use", getSize())
 			}
 		}
 		time.Sleep(cacheTimeout + time.Second)
-		if cache.findSegment(getKey(0)) != nil || getSize() != 0 {
+		if cache.findValue(getKey(0)) != nil || getSize() != 0 {
 			t.Errorf("the cache has %d bytes after its timeout", getSize())
 		}
 	})
@@ -145,8 +145,10 @@ func TestCacheIsBoundedInSizeAndTime(t *testing.T) {
 func TestSegmentIsRefusedWhileTheBacklogIsLong(t *testing.T) {
 	sets, _ := packageClip(t)
 	server := startServer(t, 1e6, &memoryHall{sets: sets, absence: history.NotYet})
-	server.backlog.size.Store(2e6)
+	server.backlog.addResponse(make([]byte, 2e6), 1)
 	server.fetch(t, "/1/0/0.m4s", http.StatusOK)
-	server.backlog.count.Add(maxShortRequestCount)
+	for range maxShortRequestCount {
+		server.backlog.addResponse(make([]byte, 1), 1)
+	}
 	server.fetch(t, "/1/0/0.m4s", http.StatusServiceUnavailable)
 }

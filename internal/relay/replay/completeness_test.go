@@ -45,8 +45,10 @@ func (h *observedHall) readSegments(ctx context.Context, stream string, first, l
 	return results, err
 }
 
-func (h *observedHall) listBroadcasts(ctx context.Context, stream string, highestEpoch uint32) (history.Listing, error) {
-	listing, err := (*h.current.Load()).listBroadcasts(ctx, stream, highestEpoch)
+func (h *observedHall) listBroadcasts(
+	ctx context.Context, stream string, _, highestEpoch uint32,
+) (history.Listing, error) {
+	listing, err := (*h.current.Load()).listBroadcasts(ctx, stream, 0, highestEpoch)
 	listing.Broadcasts = slices.DeleteFunc(listing.Broadcasts, func(info history.BroadcastInfo) bool { return info.SegmentCount == 0 })
 	return listing, err
 }
@@ -175,8 +177,10 @@ type annotatedHall struct {
 	shardEpochs    []uint32
 }
 
-func (h *annotatedHall) listBroadcasts(ctx context.Context, stream string, highestEpoch uint32) (history.Listing, error) {
-	listing, err := h.memoryHall.listBroadcasts(ctx, stream, highestEpoch)
+func (h *annotatedHall) listBroadcasts(
+	ctx context.Context, stream string, _, highestEpoch uint32,
+) (history.Listing, error) {
+	listing, err := h.memoryHall.listBroadcasts(ctx, stream, 0, highestEpoch)
 	listing.MayLackRecords, listing.ShardEpochs = h.mayLackRecords, h.shardEpochs
 	return listing, err
 }

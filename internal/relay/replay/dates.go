@@ -1,7 +1,6 @@
 package replay
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"net/url"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/origin/history"
 	"github.com/vokalo-live/vokalo/internal/segment"
-	"github.com/vokalo-live/vokalo/internal/timeline"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -110,38 +108,4 @@ func (a *archive) findDate(
 		}
 	}
 	return found, fmt.Errorf("epoch %d of stream %q cannot be searched: %w", epoch, a.stream, failure)
-}
-
-// readTimeline returns by epoch the entries of ranges, which ascend. Epochs of earlier releases have none.
-func (a *archive) readTimeline(ctx context.Context, ranges []selection) (map[uint32]timeline.Timeline, error) {
-	spans := map[uint32]selection{}
-	for _, r := range ranges {
-		if epoch := r.first.Epoch(); a.timelineEpochs[epoch] {
-			spans[epoch] = selection{first: cmp.Or(spans[epoch].first, r.first), last: r.last}
-		}
-	}
-	byEpoch := map[uint32]timeline.Timeline{}
-	for epoch, r := range spans {
-		var err error
-		shard := a.findShard(epoch)
-		for _, h := range slices.Clone(shard.halls) {
-			if byEpoch[epoch], err = h.listTimeline(ctx, a.stream, r.first, r.last); err != nil {
-				shard.demoteHall(h)
-			} else if len(byEpoch[epoch]) > 0 {
-				break
-			}
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	return byEpoch, nil
-}
-
-// getDate returns the date of stored in a playlist.
-func getDate(entries timeline.Timeline, stored *segment.Segment) time.Time {
-	if entry := entries.FindEntry(stored.Sequence); entry != nil {
-		return stored.CaptureTime.Add(entry.DateShift)
-	}
-	return stored.CaptureTime
 }

@@ -21,8 +21,10 @@ type datedHall struct {
 	isDown, isRepairing bool
 }
 
-func (h *datedHall) listBroadcasts(ctx context.Context, stream string, highestEpoch uint32) (history.Listing, error) {
-	listing, err := h.epochHall.listBroadcasts(ctx, stream, highestEpoch)
+func (h *datedHall) listBroadcasts(
+	ctx context.Context, stream string, _, highestEpoch uint32,
+) (history.Listing, error) {
+	listing, err := h.epochHall.listBroadcasts(ctx, stream, 0, highestEpoch)
 	for index := range listing.Broadcasts {
 		listing.Broadcasts[index].HasTimeline = listing.Broadcasts[index].Broadcast.Epoch == 2
 	}
@@ -31,6 +33,10 @@ func (h *datedHall) listBroadcasts(ctx context.Context, stream string, highestEp
 
 func (epochHall) listTimeline(context.Context, string, segment.Sequence, segment.Sequence) ([]timeline.Entry, error) {
 	return nil, errors.ErrUnsupported
+}
+
+func (epochHall) listOutlines(context.Context, string, segment.Sequence, segment.Sequence) ([]history.Outline, error) {
+	return nil, nil
 }
 
 func (epochHall) findDate(

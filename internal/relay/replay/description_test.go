@@ -13,8 +13,10 @@ import (
 // undescribedHall lists its broadcast without a description.
 type undescribedHall struct{ *memoryHall }
 
-func (h undescribedHall) listBroadcasts(ctx context.Context, stream string, highestEpoch uint32) (history.Listing, error) {
-	listing, err := h.memoryHall.listBroadcasts(ctx, stream, highestEpoch)
+func (h undescribedHall) listBroadcasts(
+	ctx context.Context, stream string, _, highestEpoch uint32,
+) (history.Listing, error) {
+	listing, err := h.memoryHall.listBroadcasts(ctx, stream, 0, highestEpoch)
 	listing.Broadcasts[0].Broadcast = segment.Broadcast{Epoch: 1}
 	return listing, err
 }

@@ -15,6 +15,9 @@ const maxLookBackCount = 30
 // stored, and a remuxer that starts at that keyframe, or else with the first stored segment of r.
 func (e *exchange) extendToKeyframe(r selection) (ranges []selection, m remuxer, err error) {
 	unchanged := []selection{r}
+	if e.isClip { // it has that keyframe, and its token opens nothing earlier
+		return unchanged, remuxer{start: -1}, nil
+	}
 	isDependent := false
 	err = e.archive.readRange(e.Context(), selection{r.first, r.first, r.rendition}, false, func(header *segment.Segment) error {
 		isDependent = !header.Independent

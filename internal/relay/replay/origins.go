@@ -28,7 +28,8 @@ const (
 // hall is one copy of a stream's history.
 type hall interface {
 	readSegments(ctx context.Context, stream string, first, last segment.Sequence, renditions history.Renditions) ([]history.Result, error)
-	listBroadcasts(ctx context.Context, stream string, highestEpoch uint32) (history.Listing, error)
+	listBroadcasts(ctx context.Context, stream string, lowestEpoch, highestEpoch uint32) (history.Listing, error)
+	listOutlines(ctx context.Context, stream string, first, last segment.Sequence) ([]history.Outline, error)
 	findDate(
 		ctx context.Context, stream string, first, last segment.Sequence, date time.Time,
 	) (history.DatedSegment, error)
@@ -65,12 +66,7 @@ func (p *originPool) listHalls(nodes [2]*topology.Node) []hall {
 		if node == nil {
 			continue
 		}
-		o := p.byAddress[node.Address]
-		if o == nil {
-			o = &origin{address: node.Address, keys: p.keys, getView: p.getView, idle: make(chan *history.Client)}
-			p.byAddress[node.Address] = o
-		}
-		if failedAt := o.failedAt.Load(); node.Alive && (failedAt == nil || time.Since(*failedAt) > avoidTime) {
+		if o := p.getOriginLocked(node.Address, history.Dial); node.Alive && !o.isAvoided() {
 			healthy = append(healthy, o)
 		} else {
 			suspect = append(suspect, o)
@@ -79,8 +75,21 @@ func (p *originPool) listHalls(nodes [2]*topology.Node) []hall {
 	return append(healthy, suspect...)
 }
 
-// origin implements hall.
+// dialFunc is history.Dial or history.DialParent.
+type dialFunc func(ctx context.Context, address string, keys *auth.Keys) (*history.Client, error)
+
+func (p *originPool) getOriginLocked(address string, dial dialFunc) *origin {
+	o := p.byAddress[address]
+	if o == nil {
+		o = &origin{address: address, dial: dial, keys: p.keys, getView: p.getView, idle: make(chan *history.Client)}
+		p.byAddress[address] = o
+	}
+	return o
+}
+
+// origin implements hall, or parent.
 type origin struct {
+	dial     dialFunc
 	address  string
 	keys     *auth.Keys
 	getView  func() *topology.View
@@ -88,9 +97,20 @@ type origin struct {
 	failedAt atomic.Pointer[time.Time]
 }
 
-// call runs request on an idle connection. If there is none, or that has broken meanwhile, it uses a new one.
-func (o *origin) call(parent context.Context, request func(context.Context, *history.Client) error) (err error) {
-	ctx, cancel := context.WithTimeout(parent, callTimeout)
+func (o *origin) isAvoided() bool {
+	failedAt := o.failedAt.Load()
+	return failedAt != nil && time.Since(*failedAt) <= avoidTime
+}
+
+func (o *origin) call(ctx context.Context, request func(context.Context, *history.Client) error) error {
+	return o.callWithin(ctx, callTimeout, request)
+}
+
+// callWithin runs request on an idle connection. If there is none, or that has broken meanwhile, it uses a new one.
+func (o *origin) callWithin(
+	parent context.Context, timeout time.Duration, request func(context.Context, *history.Client) error,
+) (err error) {
+	ctx, cancel := context.WithTimeout(parent, timeout)
 	defer cancel()
 	var client *history.Client
 	select {
@@ -101,7 +121,7 @@ func (o *origin) call(parent context.Context, request func(context.Context, *his
 	if client == nil || err != nil {
 		dialContext, cancelDial := context.WithTimeout(ctx, dialTimeout)
 		defer cancelDial()
-		if client, err = history.Dial(dialContext, o.address, o.keys); err == nil {
+		if client, err = o.dial(dialContext, o.address, o.keys); err == nil {
 			err = request(ctx, client)
 		}
 	}
@@ -132,9 +152,11 @@ func (o *origin) readSegments(ctx context.Context, stream string, first, last se
 	return results, err
 }
 
-func (o *origin) listBroadcasts(ctx context.Context, stream string, highestEpoch uint32) (listing history.Listing, err error) {
+func (o *origin) listBroadcasts(
+	ctx context.Context, stream string, lowestEpoch, highestEpoch uint32,
+) (listing history.Listing, err error) {
 	err = o.call(ctx, func(ctx context.Context, client *history.Client) (err error) {
-		listing, err = client.ListBroadcasts(ctx, stream, highestEpoch)
+		listing, err = client.ListEpochs(ctx, stream, lowestEpoch, highestEpoch)
 		listing.CaughtUp = listing.CaughtUp || arePeers(o.getView(), client.GetOriginID(), listing.CachedPeerID)
 		return err
 	})
@@ -159,6 +181,16 @@ func (o *origin) listTimeline(
 		return err
 	})
 	return entries, err
+}
+
+func (o *origin) listOutlines(
+	ctx context.Context, stream string, first, last segment.Sequence,
+) (outlines []history.Outline, err error) {
+	err = o.call(ctx, func(ctx context.Context, client *history.Client) (err error) {
+		outlines, err = client.ListOutlines(ctx, stream, first, last)
+		return err
+	})
+	return outlines, err
 }
 
 // arePeers reports whether view has originID and peerID as the two halls of one shard.

@@ -3,131 +3,175 @@ package replay
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"net/http"
 	"net/url"
 
-	"github.com/vokalo-live/vokalo/internal/auth"
-	"github.com/vokalo-live/vokalo/internal/media/playlist"
 	"github.com/vokalo-live/vokalo/internal/relay/hls"
-	"github.com/vokalo-live/vokalo/internal/segment"
 )
 
-// tokenMark stands for each request's own token in a playlist that several share. No URL or tag contains it.
-const tokenMark = "\x00"
+const (
+	// tokenMark stands for each request's own token in a playlist that several share. No URL or tag contains it.
+	tokenMark = "\x00"
+	// maxAbsoluteSegmentCount is about two hours, and 3 MB with a token in each URL.
+	maxAbsoluteSegmentCount = 7200
+	// maxPlaylistSegmentCount is a day and a half.
+	maxPlaylistSegmentCount = 129_600
+)
 
-type sharedPlaylist struct {
-	text   []byte
-	showID uint32
-}
+var errLongPlaylist = errors.New("the playlist is too long for absolute URLs")
 
-func servePlaylist(e *exchange) error { return e.serveSharedPlaylist((*exchange).buildMediaPlaylist) }
-
-func serveMultivariant(e *exchange) error {
-	return e.serveSharedPlaylist((*exchange).buildMultivariant)
-}
-
-// serveSharedPlaylist answers with absolute URLs that carry the request's token, so that the playlist can be saved and
-// played. Concurrent requests that differ only in their tokens share one call of build.
-func (e *exchange) serveSharedPlaylist(build func(*exchange) ([]byte, error)) error {
-	s, request := e.output.server, e.Clone(e.Context()) // the call may outlive this request
-	key := e.URL.Path + "?" + e.getSelectingQuery().Encode()
-	shared, err := s.playlistReads.runShared(e.Context(), key, func(ctx context.Context) (sharedPlaylist, error) {
-		if err := takeSlot(ctx, s.longSlots); err != nil {
-			return sharedPlaylist{}, err
-		}
-		defer func() { <-s.longSlots }()
-		builder := &exchange{Request: request.WithContext(ctx), archive: e.archive, publicURL: s.PublicURL}
-		text, err := build(builder)
-		return sharedPlaylist{text, builder.showID}, err
-	})
-	if err != nil {
-		return err
+// servePlaylist redirects a long one with absolute URLs to its compact form.
+func servePlaylist(e *exchange) error {
+	if e.hasTokenInPath() {
+		return e.serveDocument(buildCompactPlaylist)
 	}
-	mark, token := []byte(tokenMark), []byte(url.QueryEscape(auth.GetRequestToken(e.Request)))
-	return e.output.reserveBacklog(len(shared.text)+bytes.Count(shared.text, mark)*len(token), func() error {
-		e.output.setShow(shared.showID)
-		e.output.setContentType(hls.PlaylistType)
-		_, err := e.output.Write(bytes.ReplaceAll(shared.text, mark, token))
-		return err
-	})
-}
-
-// getSelectingQuery returns the parameters on which a playlist depends.
-func (e *exchange) getSelectingQuery() url.Values {
-	query, selecting := e.URL.Query(), url.Values{}
-	for _, name := range []string{"first", "last", "start", "end", "rendition"} {
-		if value := query.Get(name); value != "" {
-			selecting.Set(name, value)
-		}
-	}
-	return selecting
-}
-
-// buildMultivariant lists the renditions of the last selected epoch. It names the show or the epoch, so that a later
-// broadcast does not change what the player gets.
-func (e *exchange) buildMultivariant() ([]byte, error) {
-	show, err := e.resolveShow(maxPlaylistSegmentCount)
-	if err != nil {
-		return nil, err
-	}
-	name := fmt.Sprint(show[0].first.Epoch())
-	if e.showID != 0 {
-		name = fmt.Sprint(ShowPrefix, e.showID)
-	} else if len(show) > 1 { // the first release stored no ID
-		name = LatestEpoch
-	}
-	query := e.getSelectingQuery()
-	return hls.RenderVariants(e.renditions, func(variant int) string {
-		query.Set("rendition", e.renditions[variant].Name)
-		path := FormatListPath(e.archive.stream) + "/" + name + "/" + PlaylistName
-		return e.publicURL + path + "?" + query.Encode() + "&token=" + tokenMark
-	}), nil
-}
-
-func (e *exchange) buildMediaPlaylist() ([]byte, error) {
-	show, err := e.resolveShow(maxPlaylistSegmentCount)
-	if err != nil {
-		return nil, err
-	}
-	r := show[0].selection
-	ranges, m, err := e.extendToKeyframe(r)
-	if err != nil {
-		return nil, err
-	} else if m.init != "" { // a playlist's segments are whole, and a decoder is reset where their audio format changes
-		ranges = []selection{r}
-	}
-	discontinuous := map[uint32]bool{} // by epoch
-	for _, epoch := range show[1:] {
-		ranges, discontinuous[epoch.first.Epoch()] = append(ranges, epoch.selection), !epoch.isContinuation
-	}
-	entries, err := e.archive.readTimeline(e.Context(), ranges)
-	if err != nil {
-		return nil, err
-	}
-	const query = "?token=" + tokenMark
-	buffer := []byte(playlist.Header + "#EXT-X-PLAYLIST-TYPE:VOD\n")
-	listURL := e.publicURL + FormatListPath(e.archive.stream)
-	var previous segment.Sequence
-	err = e.archive.readRanges(e.Context(), ranges, false, func(stored *segment.Segment) error {
-		base := fmt.Sprintf("%s/%d/%d/", listURL, stored.Sequence.Epoch(), stored.Rendition)
-		index := stored.Sequence.Index()
-		isSameEpoch := stored.Sequence.Epoch() == previous.Epoch()
-		needsMap := previous == 0 || !isSameEpoch && discontinuous[stored.Sequence.Epoch()]
-		if previous != 0 && (needsMap || isSameEpoch && stored.Sequence != previous+1) {
-			buffer = append(buffer, "#EXT-X-DISCONTINUITY\n"...)
-		}
-		if needsMap {
-			buffer = fmt.Appendf(buffer, "#EXT-X-MAP:URI=\"%s%d%s%s\"\n", base, index, initSuffix, query)
-		}
-		previous = stored.Sequence
-		buffer = playlist.AppendSegmentTags(buffer, getDate(entries[stored.Sequence.Epoch()], stored), stored.Duration)
-		buffer = fmt.Appendf(buffer, "%s%d%s%s\n", base, index, segmentSuffix, query)
+	err := e.serveWithToken(buildAbsolutePlaylist)
+	if errors.Is(err, errLongPlaylist) {
+		location := e.formatSharedURL(e.token, e.PathValue("epoch"), PlaylistName, e.getSelectingQuery())
+		http.Redirect(e.output.response, e.Request, location, http.StatusTemporaryRedirect)
 		return nil
+	}
+	return err
+}
+
+func serveMultivariant(e *exchange) error { return e.serveVariants(PlaylistName) }
+
+// serveVariants lists the renditions of the last selected epoch, each as the media playlist mediaName.
+func (e *exchange) serveVariants(mediaName string) error {
+	return e.serveDocument(func(e *exchange, _ *document) (*document, error) {
+		show, err := e.resolveShow(maxPlaylistSegmentCount)
+		if err != nil {
+			return nil, err
+		}
+		name := e.formatSelection(show)
+		query := e.getSelectingQuery()
+		text := hls.RenderVariants(e.renditions, func(variant int) string {
+			query.Set("rendition", e.renditions[variant].Name)
+			if e.hasTokenInPath() {
+				return "../" + name + "/" + mediaName + "?" + query.Encode()
+			}
+			return e.formatSharedURL(tokenMark, name, mediaName, query)
+		})
+		return e.newDocument(text, hls.PlaylistType, show), nil
 	})
+}
+
+// formatSelection names show, which the request has resolved, so that a later broadcast does not change what it
+// selects.
+func (e *exchange) formatSelection(show []showEpoch) string {
+	switch name := e.PathValue("epoch"); {
+	case name != LatestEpoch:
+		return name
+	case e.showID != 0:
+		return fmt.Sprint(ShowPrefix, e.showID)
+	case len(show) == 1:
+		return fmt.Sprint(show[0].first.Epoch())
+	}
+	return LatestEpoch // the first release stored no ID
+}
+
+// formatSharedURL returns the URL of a resource with token in its path.
+func (e *exchange) formatSharedURL(token, selection, name string, query url.Values) string {
+	location := e.publicURL + FormatSharedPath(e.stream, token) + "/" + url.PathEscape(selection) + "/" + name
+	if len(query) > 0 {
+		location += "?" + query.Encode()
+	}
+	return location
+}
+
+// serveWithToken answers with a playlist whose absolute URLs carry the request's token, so that it can be saved and
+// played. Concurrent requests that differ only in their tokens share one call of build.
+func (e *exchange) serveWithToken(build documentBuilder) error {
+	shared, err := e.output.server.documentReads.runShared(e.Context(), e.getDocumentKey(), e.bindBuilder(build, nil))
+	if err == nil {
+		err = e.admitPlaylist(shared.bitrate)
+	}
+	if err != nil {
+		return err
+	}
+	return e.writeWithToken(shared)
+}
+
+func (e *exchange) writeWithToken(shared *document) error {
+	text := bytes.ReplaceAll(shared.text, []byte(tokenMark), []byte(url.QueryEscape(e.token)))
+	return e.output.reserveBacklog(text, func() error {
+		e.output.setShow(shared.showID)
+		e.output.setContentType(shared.contentType)
+		_, err := e.output.Write(text)
+		return err
+	})
+}
+
+func buildAbsolutePlaylist(e *exchange, _ *document) (*document, error) {
+	show, err := e.resolveShow(maxPlaylistSegmentCount)
 	if err != nil {
 		return nil, err
-	} else if previous == 0 {
-		return nil, newEmptyRangeRefusal(r)
+	} else if countSegments(show) > maxAbsoluteSegmentCount {
+		return nil, errLongPlaylist
 	}
-	return append(buffer, "#EXT-X-ENDLIST\n"...), nil
+	listURL := e.publicURL + FormatListPath(e.stream)
+	return e.buildVOD(show, playlistText{uriPrefix: listURL + "/", uriSuffix: "?token=" + tokenMark})
+}
+
+func buildCompactPlaylist(e *exchange, _ *document) (*document, error) {
+	show, err := e.resolveShow(maxPlaylistSegmentCount)
+	if err != nil {
+		return nil, err
+	}
+	return e.buildVOD(show, playlistText{uriPrefix: "../"})
+}
+
+func (e *exchange) buildVOD(show []showEpoch, p playlistText) (*document, error) {
+	p.text = []byte(vodHeader)
+	if err := e.appendShow(e.Context(), &p, show); err != nil {
+		return nil, err
+	}
+	built := e.newDocument(append(p.text, endTag...), hls.PlaylistType, show)
+	built.bitrate = e.getBitrate(show)
+	return built, nil
+}
+
+// getBitrate returns that of the rendition that is selected in the last epoch of show.
+func (e *exchange) getBitrate(show []showEpoch) uint64 {
+	return e.renditions[show[len(show)-1].rendition].Bitrate
+}
+
+// appendShow appends the segments of show that follow p.last. An empty playlist starts at a keyframe.
+func (e *exchange) appendShow(ctx context.Context, p *playlistText, show []showEpoch) error {
+	if p.last.Sequence == 0 {
+		first := show[0].selection
+		ranges, m, err := e.extendToKeyframe(first)
+		if err != nil {
+			return err
+		} else if m.init != "" {
+			// a playlist's segments are whole, and a decoder is reset where their audio format changes
+			ranges = []selection{first}
+		}
+		for _, r := range ranges {
+			if err := e.appendRange(ctx, p, showEpoch{selection: r, isContinuation: true}); err != nil {
+				return err
+			}
+		}
+		show = show[1:]
+		if p.last.Sequence == 0 && len(show) == 0 {
+			return newEmptyRangeRefusal(first)
+		}
+	}
+	for _, epoch := range show {
+		if err := e.appendRange(ctx, p, epoch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (e *exchange) appendRange(ctx context.Context, p *playlistText, epoch showEpoch) error {
+	if epoch.first = max(epoch.first, p.last.Sequence+1); epoch.first > epoch.last {
+		return nil
+	}
+	outlines, err := e.archive.listOutlines(ctx, epoch.selection, false)
+	p.appendSegments(outlines, epoch.rendition, epoch.isContinuation)
+	return err
 }

@@ -83,7 +83,7 @@ func (h *memoryHall) readSegments(_ context.Context, _ string, first, last segme
 	return results, nil
 }
 
-func (h *memoryHall) listBroadcasts(context.Context, string, uint32) (history.Listing, error) {
+func (h *memoryHall) listBroadcasts(context.Context, string, uint32, uint32) (history.Listing, error) {
 	if h.isDown {
 		return history.Listing{}, errors.New("the hall is down")
 	}
@@ -96,20 +96,28 @@ type testServer struct {
 	url, token string
 }
 
-func startServer(t *testing.T, spareRate float64, halls ...hall) *testServer {
+func newTestServer(t *testing.T, spareRate float64, halls ...hall) *testServer {
 	directory := filepath.Join(t.TempDir(), "keys")
 	requireNoError(t, auth.CreateKeys(directory))
 	keys, err := auth.LoadRoleKeys(directory, topology.RoleAdmin)
 	requireNoError(t, err)
 	token, err := keys.SignToken(auth.ScopeReplay, "shop", time.Now(), time.Hour)
 	requireNoError(t, err)
-	server := NewServer(Options{Keys: keys, GetSpareRate: func() float64 { return spareRate }, Logger: slog.New(slog.DiscardHandler)})
+	server := NewServer(Options{
+		Keys: keys, GetView: func() *topology.View { return nil }, Logger: slog.New(slog.DiscardHandler),
+		GetSpareRate: func() float64 { return spareRate }, CountKeptConnections: func() int { return 0 },
+		Ledger: newTestLedger(4 * spareRate),
+	})
 	server.listShards = func(string) []storedShard { return []storedShard{{halls: slices.Clone(halls)}} }
-	mux := http.NewServeMux()
-	server.AddRoutes(mux)
-	listener := httptest.NewServer(mux)
+	return &testServer{Server: server, token: token}
+}
+
+func startServer(t *testing.T, spareRate float64, halls ...hall) *testServer {
+	server := newTestServer(t, spareRate, halls...)
+	listener := httptest.NewServer(server.playerHandler.Handler)
 	t.Cleanup(listener.Close)
-	return &testServer{server, listener.URL + FormatListPath("shop"), token}
+	server.url = listener.URL + FormatListPath("shop")
+	return server
 }
 
 // fetch returns the error of a body that was cut off.

@@ -7,9 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
-	"strings"
 
-	"github.com/vokalo-live/vokalo/internal/media"
 	"github.com/vokalo-live/vokalo/internal/origin/history"
 	"github.com/vokalo-live/vokalo/internal/relay/hls"
 	"github.com/vokalo-live/vokalo/internal/segment"
@@ -19,11 +17,6 @@ import (
 const (
 	// maxFileSegmentCount is about two days.
 	maxFileSegmentCount = 172_800
-	// maxPlaylistSegmentCount is about two hours. A hall reads the header of every segment of a playlist, for its duration.
-	maxPlaylistSegmentCount = 7200
-
-	initSuffix    = ".mp4"
-	segmentSuffix = ".m4s"
 )
 
 // Listing is the answer to a request for FormatListPath.
@@ -105,37 +98,4 @@ func serveFile(e *exchange) error {
 		return newEmptyRangeRefusal(r)
 	}
 	return err
-}
-
-// serveSegment serves INDEX.m4s, a segment's fragments, and INDEX.mp4, the initialization boxes of that segment.
-func serveSegment(e *exchange) error {
-	name := e.PathValue("name")
-	digits, isInit := strings.CutSuffix(name, initSuffix)
-	if !isInit {
-		digits = strings.TrimSuffix(name, segmentSuffix)
-	}
-	index, indexErr := strconv.ParseUint(digits, 10, 32)
-	epoch, epochErr := strconv.ParseUint(e.PathValue("epoch"), 10, 32)
-	rendition, renditionErr := strconv.ParseUint(e.PathValue("rendition"), 10, 8)
-	if digits == name || indexErr != nil || epochErr != nil || renditionErr != nil || index > history.MaxSegmentIndex || rendition >= segment.MaxRenditions {
-		return newRefusal(wire.CodeBadRequest, "the path does not end in EPOCH/RENDITION/INDEX%s or %s, as in a replay playlist", segmentSuffix, initSuffix)
-	}
-	sequence := segment.NewSequence(uint32(epoch), uint32(index))
-	stored, err := e.output.server.fetchSegment(e.Context(), segmentKey{e.archive.stream, sequence, int(rendition)})
-	if err != nil {
-		return err
-	}
-	payload, err := media.ParsePayload(stored.Payload)
-	if err != nil {
-		return newRefusal(wire.CodeBadRequest, "segment %v: %v", sequence, err)
-	}
-	body := payload.Fragments
-	if isInit {
-		body = payload.Init
-	}
-	return e.output.reserveBacklog(len(body), func() error {
-		e.output.setContentType(hls.MediaType)
-		e.serveBytes(body)
-		return nil
-	})
 }

@@ -71,7 +71,7 @@ func (e *exchange) resolveSelection(maxSegmentCount uint32) (selection, error) {
 	if err != nil {
 		return selection{}, err
 	}
-	e.renditions = trimmed[0].Broadcast.Renditions
+	e.renditions, e.isEnded = trimmed[0].Broadcast.Renditions, info.Ended
 	return selectRange(&trimmed[0], e.URL.Query(), maxSegmentCount)
 }
 

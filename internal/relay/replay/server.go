@@ -1,6 +1,6 @@
 // Package replay serves stored broadcasts as MP4 files and VOD playlists. It
-// reads from whichever hall has a segment, and writes only with the part of the
-// relay's link that live traffic has not reserved. See docs/hls.md.
+// reads from a parent's cache or from whichever hall has a segment, and uses only
+// the part of the relay that live traffic has not reserved. See docs/recordings.md.
 package replay
 
 import (
@@ -8,12 +8,14 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net/http"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/origin/history"
+	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
@@ -31,13 +33,17 @@ const (
 
 // Options configures a Server. Every field is required.
 type Options struct {
-	PublicURL string
-	Keys      *auth.Keys
+	NodeID, PublicURL string
+	Keys              *auth.Keys
 	// GetView returns nil until the relay knows the cluster.
 	GetView func() *topology.View
-	// GetSpareRate returns the wire bytes per second that all replays together may use. At 0, new ones are refused.
+	Ledger  Ledger
+	// GetSpareRate returns the wire bytes per second of all reads from upstream, and of all downloads of files. At 0,
+	// only admitted players are served.
 	GetSpareRate func() float64
-	Logger       *slog.Logger
+	// CountKeptConnections returns how many connections the relay may keep open for others than these players.
+	CountKeptConnections func() int
+	Logger               *slog.Logger
 }
 
 // Server is one relay's replay duty.
@@ -45,38 +51,59 @@ type Server struct {
 	Options
 	limiter               *budget.Limiter
 	reads                 *readLimiter
+	childReads            *readLimiter // holds what crosses the site's link to Ledger.GetChildReplayRate
 	longSlots, shortSlots chan struct{}
 	indexes               indexCache
-	cache                 segmentCache
-	segmentReads          batchGroup[segmentKey, *segment.Segment]
+	players               playerTable
+	playerHandler         delivery.HandlerOptions
+	segments              cache[segmentKey, cachedSegment]
+	documents             cache[string, document]
+	segmentReads          batchGroup[segmentKey, *cachedSegment]
 	epochChecks           batchGroup[recordingKey, bool]
-	playlistReads         batchGroup[string, sharedPlaylist]
+	documentReads         batchGroup[string, *document]
 	backlog               writeBacklog
 	writeTurn             chan struct{} // orders the writers that wait for limiter
 	listShards            func(stream string) []storedShard
+	findParent            func(segmentKey) parent
 }
 
 // NewServer returns a server that connects to origins on demand.
 func NewServer(options Options) *Server {
 	origins := &originPool{keys: options.Keys, getView: options.GetView, byAddress: map[string]*origin{}}
-	return &Server{
+	s := &Server{
 		Options: options, limiter: budget.NewLimiter(minRate), reads: newReadLimiter(options.GetSpareRate), listShards: origins.listShards,
 		longSlots: make(chan struct{}, maxLongRequestCount), shortSlots: make(chan struct{}, maxShortRequestCount),
-		writeTurn: make(chan struct{}, 1),
+		writeTurn: make(chan struct{}, 1), players: playerTable{ledger: options.Ledger},
+		findParent: func(key segmentKey) parent { return origins.findParent(options.NodeID, key) },
 	}
+	s.childReads = newReadLimiter(func() float64 { return min(s.Ledger.GetChildReplayRate(), math.MaxInt64) })
+	mux := http.NewServeMux()
+	s.AddRoutes(mux)
+	s.playerHandler = delivery.HandlerOptions{Handler: mux, Logger: options.Logger}
+	return s
 }
 
 // FormatListPath returns the path of a stream's list of broadcasts. Each broadcast's resources are below it, under its epoch.
 func FormatListPath(stream string) string { return "/v1/streams/" + stream + "/broadcasts" }
+
+// FormatSharedPath is FormatListPath for the requests of everyone who has token. A cache may share their answers.
+func FormatSharedPath(stream, token string) string {
+	return "/v1/streams/" + stream + "/recordings/" + token
+}
 
 // Resources of a broadcast, and the name that stands for the newest epoch.
 const (
 	FileName         = "video.mp4"
 	PlaylistName     = "index.m3u8"
 	MultivariantName = "renditions.m3u8"
+	RewindName       = "rewind.m3u8"
+	EventName        = "event.m3u8"
+	CuesName         = "cues.json"
 	LatestEpoch      = "latest"
 	// ShowPrefix and a show's ID stand for all of that show's epochs.
 	ShowPrefix = "show-"
+	// ClipPrefix and a segment.Span stand for those segments.
+	ClipPrefix = "clip-"
 )
 
 // FileCountHeader says how many MP4 files the selected epochs need. The query parameter file selects one, from 0.
@@ -87,24 +114,46 @@ const ShowHeader = "Vokalo-Show"
 
 // AddRoutes registers the replay endpoints.
 func (s *Server) AddRoutes(mux *http.ServeMux) {
-	prefix := "GET " + FormatListPath("{stream}")
-	mux.Handle(prefix, s.newHandler(s.shortSlots, serveListing))
-	mux.Handle(prefix+"/{epoch}/"+FileName, s.newHandler(s.longSlots, serveFile))
-	mux.Handle(prefix+"/{epoch}/"+PlaylistName, s.newHandler(nil, servePlaylist))
-	mux.Handle(prefix+"/{epoch}/"+MultivariantName, s.newHandler(nil, serveMultivariant))
-	mux.Handle(prefix+"/{epoch}/{rendition}/{name}", s.newHandler(nil, serveSegment))
+	mux.Handle("GET "+FormatListPath("{stream}"), s.newHandler(s.shortSlots, serveListing))
+	for _, path := range []string{FormatListPath("{stream}"), FormatSharedPath("{stream}", "{token}")} {
+		prefix := "GET " + path + "/{epoch}/"
+		mux.Handle(prefix+FileName, s.newHandler(s.longSlots, serveFile))
+		for name, serve := range map[string]func(*exchange) error{
+			PlaylistName: servePlaylist, MultivariantName: serveMultivariant, RewindName: serveRewind,
+			EventName: serveEvent, CuesName: serveCues, "{rendition}/{name}": serveSegment,
+		} {
+			mux.Handle(prefix+name, s.newHandler(nil, serve))
+		}
+	}
 }
 
 // exchange is one authorised request.
 type exchange struct {
 	*http.Request
-	archive   *archive
-	output    *pacedWriter
-	publicURL string
+	stream, token string
+	right         auth.ReplayRight
+	player        *player // see getPlayer
+	archive       *archive
+	output        *pacedWriter
+	publicURL     string
 	// resolveShow sets showID, unless it is not known, and the renditions of the last epoch that it selects.
-	showID     uint32
-	renditions []segment.Rendition
+	// isEnded says that no later segment can belong to the selection.
+	showID          uint32
+	renditions      []segment.Rendition
+	lastStored      segment.Sequence // of the show, whatever the dates
+	isClip, isEnded bool
 }
+
+// newExchange returns an exchange that has no token and no response.
+func (s *Server) newExchange(r *http.Request) *exchange {
+	stream := r.PathValue("stream")
+	return &exchange{
+		Request: r, stream: stream, archive: s.newArchive(stream), output: &pacedWriter{server: s},
+		publicURL: s.PublicURL,
+	}
+}
+
+func (e *exchange) hasTokenInPath() bool { return e.PathValue("token") != "" }
 
 func newRefusal(code, format string, arguments ...any) *wire.Refusal {
 	return &wire.Refusal{Code: code, Message: fmt.Sprintf(format, arguments...)}
@@ -114,47 +163,62 @@ func (s *Server) newArchive(stream string) *archive {
 	return &archive{stream: stream, shards: s.listShards(stream), reads: s.reads, timelineEpochs: map[uint32]bool{}}
 }
 
-// newHandler holds one of slots during serve. If slots is nil, serve takes one for its shared reads.
+// newHandler holds one of slots during serve. If slots is nil, the exchange has no archive: its reads are shared,
+// and take one themselves.
 func (s *Server) newHandler(slots chan struct{}, serve func(*exchange) error) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		stream := r.PathValue("stream")
+		token := r.PathValue("token")
+		if token == "" {
+			token = auth.GetRequestToken(r)
+		}
 		output := &pacedWriter{server: s, ctx: r.Context(), response: w}
+		e := &exchange{
+			Request: r.WithContext(history.WithReplayToken(r.Context(), token)), stream: r.PathValue("stream"),
+			token:  token,
+			output: output, publicURL: s.PublicURL,
+		}
 		w.Header().Set("Access-Control-Expose-Headers", "Retry-After, Content-Range, "+FileCountHeader+", "+ShowHeader)
 		w.Header().Set("Cache-Control", "no-store")
-		err := s.admitRequest(r, stream)
+		err := s.admitRequest(e)
 		if err == nil && slots != nil {
 			if err = takeSlot(r.Context(), slots); err == nil {
 				defer func() { <-slots }()
+				e.archive = s.newArchive(e.stream)
 			}
 		}
 		if err == nil {
-			r = r.WithContext(history.WithReplayToken(r.Context(), auth.GetRequestToken(r)))
-			err = serve(&exchange{Request: r, archive: s.newArchive(stream), output: output, publicURL: s.PublicURL})
+			err = serve(e)
 		}
 		var refusal *wire.Refusal
 		switch {
 		case err == nil:
 			return
 		case output.hasStarted:
-			s.Logger.Info("replay aborted", "stream", stream, "error", err)
+			s.Logger.Info("replay aborted", "stream", e.stream, "error", err)
 			panic(http.ErrAbortHandler) // the client must not take the body for a complete one
 		case !errors.As(err, &refusal):
 			refusal = &wire.Refusal{Code: wire.CodeUnavailable, Message: err.Error(), RetryAfterMillis: busyRetryAfter.Milliseconds()}
 		}
 		output.extendDeadline()
+		w.Header().Del("Content-Encoding")
 		refusal.WriteResponse(w)
 	})
 }
 
 // admitRequest needs a replay token even where live streams are public.
-func (s *Server) admitRequest(r *http.Request, stream string) error {
-	if err := segment.ValidateStreamName(stream); err != nil {
+func (s *Server) admitRequest(e *exchange) (err error) {
+	if err := segment.ValidateStreamName(e.stream); err != nil {
 		return newRefusal(wire.CodeBadRequest, "%v", err)
 	}
-	if _, err := s.Keys.VerifyToken(auth.GetRequestToken(r), auth.ScopeReplay, stream); err != nil {
+	if e.right, err = s.Keys.VerifyReplayRequest(e.token, e.stream); err != nil {
 		return newRefusal(wire.CodeUnauthorized, "%v", err)
 	}
-	if s.GetSpareRate() < minRate {
+	if isSegment := e.PathValue("name") != ""; !isSegment {
+		if err := e.authorizeSelection(); err != nil {
+			return err
+		}
+	}
+	if !e.getPlayer().isAdmitted.Load() && s.GetSpareRate() < minRate {
 		return errors.New("this relay is starting, draining or full of live traffic")
 	}
 	return nil

@@ -45,12 +45,12 @@ func (a *archive) findBroadcast(ctx context.Context, epoch uint32) (*history.Bro
 	if len(a.shards) == 0 {
 		return nil, errNoHall
 	}
-	broadcasts, err := a.listShardBroadcasts(ctx, a.findShard(epoch).halls, epoch)
+	broadcasts, err := a.listShardBroadcasts(ctx, a.findShard(epoch).halls, epoch, epoch)
 	if err != nil {
 		return nil, err
 	}
 	if len(broadcasts) == 0 || broadcasts[0].Broadcast.Epoch != epoch {
-		return nil, newRefusal(wire.CodeNotFound, "stream %q has no stored broadcast %d", a.stream, epoch)
+		return nil, newRefusal(wire.CodeNotFound, "broadcast %d of stream %q %s", epoch, a.stream, absenceCauses)
 	}
 	return &broadcasts[0], nil
 }
@@ -65,7 +65,7 @@ func (a *archive) listBroadcasts(ctx context.Context, highestEpoch uint32) (broa
 		if highestEpoch != 0 && highestEpoch < shard.firstEpoch || len(broadcasts) >= history.MaxListedBroadcasts {
 			continue
 		}
-		listed, err := a.listShardBroadcasts(ctx, shard.halls, highestEpoch)
+		listed, err := a.listShardBroadcasts(ctx, shard.halls, a.lowestEpoch, highestEpoch)
 		if err != nil {
 			return nil, err
 		}

@@ -34,8 +34,17 @@ type showEpoch struct {
 
 // resolveShow returns what the request selects, oldest first: a whole show if it names neither an epoch nor a range, and otherwise one range.
 func (e *exchange) resolveShow(maxSegmentCount uint32) ([]showEpoch, error) {
-	query := e.URL.Query()
-	name, hasRange := e.PathValue("epoch"), hasIndexRange(query)
+	if clip, err := e.parseClip(); err != nil {
+		return nil, err
+	} else if clip.First != 0 {
+		broadcasts, err := e.archive.listClip(e.Context(), clip)
+		if err != nil {
+			return nil, err
+		}
+		e.isClip, e.isEnded = true, true
+		return e.selectEpochs(broadcasts, maxSegmentCount)
+	}
+	name, hasRange := e.PathValue("epoch"), hasIndexRange(e.URL.Query())
 	idText, isShow := strings.CutPrefix(name, ShowPrefix)
 	if !isShow && (name != LatestEpoch || hasRange) {
 		r, err := e.resolveSelection(maxSegmentCount)
@@ -54,10 +63,25 @@ func (e *exchange) resolveShow(maxSegmentCount uint32) ([]showEpoch, error) {
 	if err != nil {
 		return nil, err
 	}
-	e.showID = broadcasts[0].Show
+	last := broadcasts[len(broadcasts)-1]
+	e.showID, e.isEnded = broadcasts[0].Show, e.isEnded || last.Ended
+	e.lastStored = segment.NewSequence(last.Broadcast.Epoch, last.LastIndex)
 	if broadcasts, err = e.trimToDates(broadcasts); err != nil {
 		return nil, err
 	}
+	return e.selectEpochs(broadcasts, maxSegmentCount)
+}
+
+func countSegments(show []showEpoch) (count int) {
+	for _, epoch := range show {
+		count += int(epoch.last-epoch.first) + 1
+	}
+	return count
+}
+
+// selectEpochs selects the request's rendition in consecutive broadcasts, oldest first.
+func (e *exchange) selectEpochs(broadcasts []history.BroadcastInfo, maxSegmentCount uint32) ([]showEpoch, error) {
+	query := e.URL.Query()
 	e.renditions = broadcasts[len(broadcasts)-1].Broadcast.Renditions
 	// Renditions are named by picture size, so an epoch without the requested name gives the one at the same index.
 	renditionIndex := math.MaxInt
@@ -110,7 +134,8 @@ func identifyShows(broadcasts []history.BroadcastInfo) {
 
 // listShow returns the epochs of the show with id, or of the latest if id is 0, oldest first.
 func (e *exchange) listShow(id uint32) (show []history.BroadcastInfo, err error) {
-	var listed []history.BroadcastInfo // newest first
+	var listed []history.BroadcastInfo     // newest first
+	e.archive.lowestEpoch = max(id, 1) - 1 // identifyShows needs the end of the previous show
 	for highestEpoch, checkedCount := uint32(0), 0; ; {
 		broadcasts, err := e.archive.listBroadcasts(e.Context(), highestEpoch)
 		if err != nil {
@@ -120,6 +145,7 @@ func (e *exchange) listShow(id uint32) (show []history.BroadcastInfo, err error)
 		isComplete := len(broadcasts) < history.MaxListedBroadcasts || listed[len(listed)-1].Broadcast.Epoch == 1
 		if id != 0 && (isComplete || listed[len(listed)-1].Broadcast.Epoch < id) { // no epoch of a show is below its ID
 			identifyShows(listed)
+			e.isEnded = len(listed) > 0 && listed[0].Show > id
 			listed = slices.DeleteFunc(listed, func(info history.BroadcastInfo) bool { return info.Show != id })
 			break
 		}
@@ -140,7 +166,7 @@ func (e *exchange) listShow(id uint32) (show []history.BroadcastInfo, err error)
 		highestEpoch = listed[len(listed)-1].Broadcast.Epoch - 1
 	}
 	if len(listed) == 0 {
-		return nil, newRefusal(wire.CodeNotFound, "stream %q has no stored broadcast %s", e.archive.stream, e.PathValue("epoch"))
+		return nil, newRefusal(wire.CodeNotFound, "%s of stream %q %s", e.PathValue("epoch"), e.stream, absenceCauses)
 	}
 	slices.Reverse(listed)
 	return listed, nil

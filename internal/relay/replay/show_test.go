@@ -35,7 +35,9 @@ func (h epochHall) readSegments(_ context.Context, _ string, first, last segment
 	return results, nil
 }
 
-func (h epochHall) listBroadcasts(_ context.Context, _ string, highestEpoch uint32) (listing history.Listing, err error) {
+func (h epochHall) listBroadcasts(
+	_ context.Context, _ string, _, highestEpoch uint32,
+) (listing history.Listing, err error) {
 	for index, epoch := range slices.Backward(h) {
 		info := history.BroadcastInfo{Broadcast: testBroadcast, Ended: epoch.isEnded, Show: epoch.show, SegmentCount: len(epoch.sets), LastIndex: uint32(len(epoch.sets) - 1), StartTime: time.Unix(0, 0).Add(epoch.start)}
 		if info.Broadcast.Epoch = uint32(index + 1); highestEpoch == 0 || info.Broadcast.Epoch <= highestEpoch {

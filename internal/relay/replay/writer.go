@@ -2,13 +2,14 @@ package replay
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"maps"
 	"net/http"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/budget"
+	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 )
 
 const (
@@ -23,8 +24,30 @@ const (
 	maxBacklogSize = 256 << 20
 )
 
-// writeBacklog counts the responses that are in memory and not yet written.
-type writeBacklog struct{ count, size atomic.Int64 }
+// writeBacklog counts the responses that are in memory and not yet written. Those with one body count its size once.
+type writeBacklog struct {
+	mutex       sync.Mutex
+	count, size int
+	byBody      map[*byte]int
+}
+
+// addResponse adds sign, 1 or -1, responses with body, which is not empty.
+func (b *writeBacklog) addResponse(body []byte, sign int) (count, size int) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.byBody == nil {
+		b.byBody = map[*byte]int{}
+	}
+	previousCount := b.byBody[&body[0]]
+	b.byBody[&body[0]], b.count = previousCount+sign, b.count+sign
+	if previousCount == 0 {
+		b.size += len(body)
+	} else if previousCount+sign == 0 {
+		b.size -= len(body)
+		delete(b.byBody, &body[0])
+	}
+	return b.count, b.size
+}
 
 // pacedWriter writes a response at the spare rate. The delivery engine sends live media first.
 type pacedWriter struct {
@@ -45,17 +68,38 @@ func (w *pacedWriter) setShow(id uint32) {
 	}
 }
 
-// reserveBacklog calls write, which has size bytes, unless it would delay the players that are being served.
-func (w *pacedWriter) reserveBacklog(size int, write func() error) error {
-	backlog := &w.server.backlog
-	count, totalSize := backlog.count.Add(1), backlog.size.Add(int64(size))
-	defer backlog.count.Add(-1)
-	defer backlog.size.Add(-int64(size))
-	limit := min(w.server.GetSpareRate()*maxBacklogTime.Seconds(), maxBacklogSize)
-	if count > maxShortRequestCount && float64(totalSize) > limit {
-		return errors.New("this relay's capacity for replay is in use")
+// reserveBacklog calls write, which writes body, unless it would delay the players that are being served.
+func (w *pacedWriter) reserveBacklog(body []byte, write func() error) error {
+	if len(body) == 0 {
+		return write()
+	}
+	count, size := w.server.backlog.addResponse(body, 1)
+	defer w.server.backlog.addResponse(body, -1)
+	isLong := count > maxShortRequestCount && size > len(body)
+	if isLong && float64(size) > min(w.server.GetSpareRate()*maxBacklogTime.Seconds(), maxBacklogSize) {
+		return errNoCapacity
 	}
 	return write()
+}
+
+// sendShared answers with the header so far and with body, which never changes.
+func (w *pacedWriter) sendShared(body []byte) error {
+	response := delivery.RecordResponse(func(head http.ResponseWriter) {
+		maps.Copy(head.Header(), w.response.Header())
+	})
+	response.Body = body
+	return w.sendResponse(response)
+}
+
+// sendResponse sends response in its turn among the players.
+func (w *pacedWriter) sendResponse(response *delivery.Response) error {
+	return w.reserveBacklog(response.Body, func() error {
+		err := w.server.players.awaitTurn(w.ctx, budget.GetWireSize(len(response.Body)), maxTurnDelay)
+		if err == nil {
+			delivery.SendShared(w.response, response)
+		}
+		return err
+	})
 }
 
 func (w *pacedWriter) extendDeadline() {
@@ -94,6 +138,7 @@ func (w *pacedWriter) chargePiece(size int) error {
 		_, delay := s.limiter.GetAllowance(time.Now())
 		if delay == 0 {
 			s.limiter.Charge(time.Now(), budget.GetWireSize(size))
+			s.players.chargeDownload(budget.GetWireSize(size))
 			return w.ctx.Err()
 		}
 		select {

@@ -1,0 +1,28 @@
+package admission
+
+import "github.com/vokalo-live/vokalo/internal/relay/ledger"
+
+// replaySiteShare of what a central relay has free of the site's link goes to its own players of recordings, and as
+// much to the reads of its children.
+const replaySiteShare = 0.5
+
+// RecordReplay is ledger.Ledger.RecordReplay. It takes no lock.
+func (c *Controller) RecordReplay(wireSize int) { c.ledger.RecordReplay(wireSize) }
+
+// GetReplayLimit is ledger.Ledger.GetReplayLimit, or 0 on a relay that is not accepting.
+func (c *Controller) GetReplayLimit(responseSize float64) float64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.accepting {
+		return 0
+	}
+	return min(c.ledger.GetReplayLimit(responseSize), max(replaySiteShare*c.getSiteFree(ledger.PriorityOptional), 0))
+}
+
+// GetChildReplayRate returns the rate at which recordings may cross the site's link to this relay's children. It may
+// be +Inf. A copy serves many players, so it may use what is closed to newcomers, but none of the failover reserve.
+func (c *Controller) GetChildReplayRate() float64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return max(replaySiteShare*c.getSiteFree(ledger.PriorityKeep), 0)
+}

@@ -1,0 +1,86 @@
+package replay
+
+import (
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/auth"
+	originserver "github.com/vokalo-live/vokalo/internal/origin"
+	"github.com/vokalo-live/vokalo/internal/origin/history"
+	"github.com/vokalo-live/vokalo/internal/origin/origintest"
+	"github.com/vokalo-live/vokalo/internal/origin/store"
+	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/timeline"
+)
+
+// writeShow stores a show of count small segments, with its timeline and outlines, as a hall's ingest does.
+func writeShow(b *testing.B, directory string, count uint32) store.FileSystem {
+	disk, err := store.OpenDirectory(directory)
+	requireNoError(b, err)
+	opened, err := store.Open(disk, store.Options{}, slog.New(slog.DiscardHandler))
+	requireNoError(b, err)
+	appendRecord := func(record *store.Record, done func(error)) error {
+		for opened.Append(record, done) != nil { // the queue is full
+			time.Sleep(time.Millisecond)
+		}
+		return nil
+	}
+	outlines := history.NewOutlineWriter(appendRecord)
+	ingest := func(record *store.Record) {
+		outlines.AddRecord(record, time.Now())
+		appendRecord(record, func(error) {})
+	}
+	ingest(history.EncodeDescription("shop", &testBroadcast, 1))
+	for index := range count {
+		stored := segment.Segment{
+			Sequence: segment.NewSequence(1, index), CaptureTime: time.Unix(1_800_000_000+int64(index), 0),
+			Duration: time.Second, Independent: true, Payload: make([]byte, 1024),
+		}
+		if stored.Checksum = segment.ComputeChecksum(stored.Payload); index%60 == 0 {
+			ingest(history.EncodeTimelineEntry("shop", &timeline.Entry{FirstSequence: stored.Sequence}))
+		}
+		ingest(history.EncodeSegment("shop", segment.Set{stored}))
+	}
+	outlines.CloseIdlePages(time.Now().Add(time.Hour))
+	requireNoError(b, opened.Close())
+	return disk
+}
+
+// BenchmarkDayLongPlaylist requests the playlist of 24 hours from two real halls, through a relay with empty caches.
+func BenchmarkDayLongPlaylist(b *testing.B) {
+	const count = 86_400
+	keyDirectory := filepath.Join(b.TempDir(), "keys")
+	requireNoError(b, auth.CreateKeys(keyDirectory))
+	keys, err := origintest.LoadKeys(keyDirectory)
+	requireNoError(b, err)
+	signer, err := auth.LoadSigningKeys(keyDirectory)
+	requireNoError(b, err)
+	token, err := signer.SignToken(auth.ScopeReplay, "shop", time.Now(), time.Hour)
+	requireNoError(b, err)
+	shard := origintest.NewShard(keys)
+	for _, name := range []string{"a", "b"} {
+		started, err := shard.StartHall(name, originserver.Options{FileSystem: writeShow(b, b.TempDir(), count)})
+		requireNoError(b, err)
+		defer started.Stop()
+	}
+	fetchPlaylist := func() {
+		server := NewServer(Options{
+			Keys: keys.Relay, GetView: shard.GetView, Ledger: newTestLedger(1e9), Logger: slog.New(slog.DiscardHandler),
+			GetSpareRate: func() float64 { return 1e9 }, CountKeptConnections: func() int { return 0 },
+		})
+		response, path := httptest.NewRecorder(), FormatSharedPath("shop", token)+"/latest/"+PlaylistName
+		server.playerHandler.Handler.ServeHTTP(response, httptest.NewRequest(http.MethodGet, path, nil))
+		if listedCount := strings.Count(response.Body.String(), segmentSuffix); listedCount != count {
+			b.Fatalf("got %d segments in %.200s, expected %d", listedCount, response.Body, count)
+		}
+	}
+	time.Sleep(3 * time.Second) // the halls compare their inventories
+	for b.Loop() {
+		fetchPlaylist()
+	}
+}
