@@ -117,14 +117,23 @@ func (x *index) findRange(keys Range, limit int) ([]entry, error) {
 		return nil, err
 	}
 	defer releaseRuns(runs)
-	for _, r := range slices.Backward(runs) {
-		if keys.First == keys.Last && len(entries) > 0 && r.lastFile < oldestMemtable {
+	// One key is likeliest in the newest run, and the first page of a range in the oldest.
+	isOneKey, ordered := keys.First == keys.Last, slices.All(runs)
+	if isOneKey {
+		ordered = slices.Backward(runs)
+	}
+	for _, r := range ordered {
+		if isOneKey && len(entries) > 0 && r.lastFile < oldestMemtable {
 			break // An older frame of the only key cannot change the result.
 		}
+		previousCount := len(entries)
 		if entries, err = r.appendRange(entries, keys, limit); err != nil {
 			return nil, err
+		} else if limit > 0 && len(entries)-previousCount >= limit { // no later key can be in the result
+			keys.Last = entries[len(entries)-1].key.Sequence
 		}
 	}
+	entries = slices.DeleteFunc(entries, func(e entry) bool { return e.key.Sequence > keys.Last })
 	slices.SortFunc(entries, compareEntries)
 	entries = slices.CompactFunc(entries, func(a, b entry) bool { return a.key == b.key })
 	return entries[:min(len(entries), limit)], nil
