@@ -22,13 +22,6 @@
  * @property {number} endPosition rises with every segment and part
  * @property {boolean} isInterrupted it ends with filler
  * @property {boolean} hasMoreVariants renditions were added after the join
- *
- * @typedef {object} StoredSegment
- * @property {number} start seconds from the start of the playlist
- * @property {number} duration
- * @property {string} init and media are resources of the stream, such as broadcasts/1/0/5.m4s
- * @property {string} media
- * @property {boolean} isDiscontinuous
  */
 
 const PARTS_PER_POSITION = 1000;
@@ -162,28 +155,4 @@ export function parseMediaPlaylist(text, url) {
  */
 export function removeParts(text) {
   return text.replace(/^#EXT-X-(PART|PART-INF|PRELOAD-HINT|RENDITION-REPORT):.*\n|,PART-HOLD-BACK=[\d.]+/gm, "");
-}
-
-/**
- * @param {string} text of a replay playlist
- * @returns {StoredSegment[]}
- */
-export function parseReplayPlaylist(text) {
-  /** @param {string} uri */
-  const getResource = (uri) => uri.slice(uri.lastIndexOf("/broadcasts/") + 1).split("?")[0];
-  const segments = [];
-  let next = { start: 0, duration: 0, init: "", isDiscontinuous: false };
-  for (const line of text.split("\n")) {
-    if (line === "#EXT-X-DISCONTINUITY") {
-      next.isDiscontinuous = true;
-    } else if (line.startsWith("#EXT-X-MAP:")) {
-      next.init = getResource(findAttribute(line, "URI"));
-    } else if (line.startsWith("#EXTINF:")) {
-      next.duration = parseFloat(line.slice("#EXTINF:".length));
-    } else if (line !== "" && !line.startsWith("#")) {
-      segments.push({ ...next, media: getResource(line) });
-      next = { ...next, start: next.start + next.duration, isDiscontinuous: false };
-    }
-  }
-  return segments;
 }
