@@ -32,11 +32,14 @@ type Action struct {
 	Reason string
 }
 
-// Inventory is the provider's latest complete list.
+// Inventory is the provider's latest list.
 type Inventory struct {
 	Instances []provider.Instance
 	// ListedAt is when the List call began, or zero if none has succeeded.
 	ListedAt time.Time
+	// IsPartial is set if some of the provider's hosts did not answer. Instances then has their last known ones, and
+	// ListedAt is that of the last complete list, or zero.
+	IsPartial bool
 }
 
 // GetNextCapacityIn returns the time until the first booting instance is expected, or 0 only if none is booting.

@@ -3,6 +3,7 @@ package autoscale
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"log/slog"
 	"strings"
@@ -130,7 +131,10 @@ func (c *Controller) refreshInventory(ctx context.Context) {
 	defer c.mutex.Unlock()
 	if err == nil {
 		c.inventory = Inventory{Instances: instances, ListedAt: startedAt}
-	} else if c.listError == nil && ctx.Err() == nil {
+	} else if errors.Is(err, provider.ErrPartialList) {
+		c.inventory.Instances, c.inventory.IsPartial = instances, true
+	}
+	if err != nil && c.listError == nil && ctx.Err() == nil {
 		c.logger.Warn("cannot list cloud instances", "error", err)
 	}
 	c.listError = err

@@ -36,6 +36,9 @@ type cluster struct {
 	// isThrottled, if set, is asked at each launch.
 	isThrottled func() bool
 
+	// isInventoryPartial hides every instance from the planner, as a provider host that has never answered does.
+	isInventoryPartial bool
+
 	// afterReports, if set, is called before each plan.
 	afterReports func()
 
@@ -143,6 +146,9 @@ func (c *cluster) countRelays(phase autoscale.Phase) (count int) {
 }
 
 func (c *cluster) getInventory() autoscale.Inventory {
+	if c.isInventoryPartial {
+		return autoscale.Inventory{IsPartial: true}
+	}
 	return autoscale.Inventory{Instances: c.ledger.ListInstances(), ListedAt: c.getTime()}
 }
 

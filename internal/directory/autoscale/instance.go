@@ -151,6 +151,9 @@ func (p *Planner) planOrdered(now time.Time, i *instance, listedAt time.Time) (k
 	case i.launchFailed:
 		return Bar, "the launch failed"
 	case i.isThrottled: // see repeatThrottledLaunches
+	case i.existedAt.IsZero() && listedAt.IsZero():
+		// A launch could start it on a second host.
+		return Bar, "recorded by an earlier leader, and its provider host may be down"
 	case i.existedAt.IsZero():
 		return Launch, "recorded by an earlier leader and not listed by the provider"
 	case i.state == "" && listedAt.Sub(i.existedAt) > listingDelay:

@@ -78,7 +78,7 @@ func NewPlanner(settings Settings, nonce string) *Planner {
 // Plan returns the actions to start at now. Call it about twice a second, with
 // an observation taken after every action that was passed to CompleteAction.
 func (p *Planner) Plan(now time.Time, observation Observation, inventory Inventory) []Action {
-	if inventory.ListedAt.IsZero() {
+	if inventory.ListedAt.IsZero() && !inventory.IsPartial {
 		return nil
 	}
 	p.actions = nil

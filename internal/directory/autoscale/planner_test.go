@@ -299,3 +299,25 @@ func TestSilentFleetIsReplacedAtOnceWhileOwnedRelaysReport(t *testing.T) {
 		t.Errorf("6 s after %d instances fell silent, %d are ordered, expected %d", len(c.silent), count, c.planner.Status().TargetCount)
 	}
 }
+
+func TestNewLeaderScalesWhileAProviderHostIsDown(t *testing.T) {
+	c := newCluster(t, reactive, makeBehavior(40, 40))
+	c.runFor(30, baseDemand)
+	c.runFor(5, ownedCapacity+relayLimit)
+	earlier := c.ledger.ListInstances()
+	c.changeLeader()
+	c.isInventoryPartial = true
+	c.runFor(45, surgeDemand)
+	c.requireCapacity(surgeDemand)
+	for _, instance := range earlier {
+		if phase := c.state.GetPhase(instance.ID); phase != autoscale.Barred {
+			t.Errorf("the unlisted order %s has phase %q, expected it barred and not launched again", instance.ID, phase)
+		}
+	}
+	if count := c.actionCounts[autoscale.Remove]; count > 0 {
+		t.Errorf("%d records were removed without a complete list", count)
+	}
+	c.isInventoryPartial = false
+	c.runFor(60, baseDemand)
+	c.requireInstanceCount(0, 0)
+}

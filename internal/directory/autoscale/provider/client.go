@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -30,10 +29,7 @@ type Client struct {
 	secret     string
 	signToken  TokenSigner
 	httpClient *http.Client
-	isDown     []atomic.Bool // by host: its latest list failed
-
-	// launchMutex serializes launches, which keeps the hosts' counts even.
-	launchMutex sync.Mutex
+	hosts      *hostTable
 }
 
 // NewClient returns a Provider that spreads instances over the servers at baseURLs.
@@ -42,7 +38,7 @@ func NewClient(baseURLs []string, secret string, signToken TokenSigner) (*Client
 		return nil, errors.New("provider client needs at least one URL")
 	}
 	// The zero Transport uses no proxy, so the secret goes only to baseURLs.
-	c := &Client{secret: secret, signToken: signToken, isDown: make([]atomic.Bool, len(baseURLs))}
+	c := &Client{secret: secret, signToken: signToken, hosts: newHostTable(len(baseURLs))}
 	c.httpClient = &http.Client{Timeout: requestTimeout, Transport: &http.Transport{IdleConnTimeout: time.Minute}}
 	for _, baseURL := range baseURLs {
 		parsed, err := url.Parse(baseURL)
@@ -54,66 +50,78 @@ func NewClient(baseURLs []string, secret string, signToken TokenSigner) (*Client
 	return c, nil
 }
 
-// Launch starts id on the host with the fewest instances that accepts it. It first lists the hosts, so that a
-// repeated id is not started on a second one. A host that is down is left out until it answers a List.
+// Launch starts id on the host with the fewest instances that accepts it, by the latest List and the launches since.
+// It waits for no other host, so a slow one delays only its own launches. A repeated id goes to the host that has it.
 func (c *Client) Launch(ctx context.Context, id string) error {
 	if err := ValidateID(id); err != nil {
 		return err
 	}
-	c.launchMutex.Lock()
-	defer c.launchMutex.Unlock()
-	lists, err := c.listHosts(ctx, true)
-	var hostIndexes []int
-	for hostIndex, instances := range lists {
-		if slices.ContainsFunc(instances, func(instance Instance) bool { return instance.ID == id }) {
-			return nil
-		}
-		if instances != nil {
-			hostIndexes = append(hostIndexes, hostIndex)
-		}
+	if !c.hosts.hasListResults() {
+		_, _ = c.List(ctx) // a host that fails is left out
 	}
-	slices.SortStableFunc(hostIndexes, func(a, b int) int { return len(lists[a]) - len(lists[b]) })
-	for _, hostIndex := range hostIndexes {
-		_, err = c.sendRequest(ctx, http.MethodPut, c.baseURLs[hostIndex]+instancesPath+"/"+id, c.signToken(id))
-		if !errors.Is(err, ErrRefused) {
-			break
+	err := errors.New("the latest instance list of every provider host failed")
+	for refusedHosts := map[int]bool{}; ; {
+		hostIndex, isRepeat := c.hosts.assignHost(id, refusedHosts, time.Now())
+		if hostIndex < 0 {
+			return err
 		}
+		_, err = c.sendRequest(ctx, http.MethodPut, c.getInstanceURL(hostIndex, id), c.signToken(id))
+		if isRepeat || !errors.Is(err, ErrRefused) {
+			return err
+		}
+		c.hosts.releaseLaunch(hostIndex, id)
+		refusedHosts[hostIndex] = true
 	}
-	return err
 }
 
-// List implements Provider. It fails if any host fails.
+// List implements Provider. If only some hosts fail, the error wraps ErrPartialList.
 func (c *Client) List(ctx context.Context) ([]Instance, error) {
-	lists, err := c.listHosts(ctx, false)
-	if err != nil {
+	lists := make([][]Instance, len(c.baseURLs))
+	errs := c.callHosts(c.listHostIndexes(), func(hostIndex int) error {
+		startedAt := time.Now()
+		c.hosts.startList(hostIndex, startedAt)
+		instances, err := c.listHost(ctx, c.baseURLs[hostIndex])
+		lists[hostIndex] = c.hosts.finishList(hostIndex, instances, err, time.Since(startedAt))
+		return err
+	})
+	switch err := errors.Join(errs...); {
+	case err == nil:
+		return slices.Concat(lists...), nil
+	case slices.Contains(errs, nil):
+		return slices.Concat(lists...), fmt.Errorf("%w: %w", ErrPartialList, err)
+	default:
 		return nil, err
 	}
-	return slices.Concat(lists...), nil
 }
 
-// Terminate implements Provider. Every host is told, so none launches id later.
+// Terminate implements Provider. It tells the hosts that have id, or all of them if none is known to.
 func (c *Client) Terminate(ctx context.Context, id string) error {
 	if err := ValidateID(id); err != nil {
 		return err
 	}
-	return c.callHosts(func(hostIndex int) error {
-		_, err := c.sendRequest(ctx, http.MethodDelete, c.baseURLs[hostIndex]+instancesPath+"/"+id, "")
+	hostIndexes := c.hosts.findOwners(id)
+	if len(hostIndexes) == 0 {
+		hostIndexes = c.listHostIndexes()
+	}
+	return errors.Join(c.callHosts(hostIndexes, func(hostIndex int) error {
+		_, err := c.sendRequest(ctx, http.MethodDelete, c.getInstanceURL(hostIndex, id), "")
+		if err == nil {
+			c.hosts.releaseLaunch(hostIndex, id)
+		}
 		return err
-	})
+	})...)
 }
 
-// listHosts returns a nil list for each host that failed or was skipped, and their errors.
-func (c *Client) listHosts(ctx context.Context, skipDown bool) ([][]Instance, error) {
-	lists := make([][]Instance, len(c.baseURLs))
-	err := c.callHosts(func(hostIndex int) (err error) {
-		if skipDown && c.isDown[hostIndex].Load() {
-			return fmt.Errorf("the latest instance list of %s failed", c.baseURLs[hostIndex])
-		}
-		lists[hostIndex], err = c.listHost(ctx, c.baseURLs[hostIndex])
-		c.isDown[hostIndex].Store(err != nil)
-		return err
-	})
-	return lists, err
+func (c *Client) getInstanceURL(hostIndex int, id string) string {
+	return c.baseURLs[hostIndex] + instancesPath + "/" + id
+}
+
+func (c *Client) listHostIndexes() []int {
+	hostIndexes := make([]int, len(c.baseURLs))
+	for hostIndex := range hostIndexes {
+		hostIndexes[hostIndex] = hostIndex
+	}
+	return hostIndexes
 }
 
 func (c *Client) listHost(ctx context.Context, baseURL string) ([]Instance, error) {
@@ -134,14 +142,15 @@ func (c *Client) listHost(ctx context.Context, baseURL string) ([]Instance, erro
 	return list.Instances, nil
 }
 
-func (c *Client) callHosts(call func(hostIndex int) error) error {
-	errs := make([]error, len(c.baseURLs))
+// callHosts makes the calls concurrently, and returns their errors in the order of hostIndexes.
+func (c *Client) callHosts(hostIndexes []int, call func(hostIndex int) error) []error {
+	errs := make([]error, len(hostIndexes))
 	var group sync.WaitGroup
-	for hostIndex := range c.baseURLs {
-		group.Go(func() { errs[hostIndex] = call(hostIndex) })
+	for index, hostIndex := range hostIndexes {
+		group.Go(func() { errs[index] = call(hostIndex) })
 	}
 	group.Wait()
-	return errors.Join(errs...)
+	return errs
 }
 
 func (c *Client) sendRequest(ctx context.Context, method, requestURL, launchToken string) ([]byte, error) {

@@ -2,8 +2,10 @@ package provider
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -39,8 +41,8 @@ func TestClientSpreadsInstancesOverHosts(t *testing.T) {
 	_, failingServer := startHost(t, 1, "another secret")
 	client, err = NewClient([]string{largeServer.URL, failingServer.URL}, "secret", signTestToken)
 	requireNoError(t, err)
-	if instances, err := client.List(t.Context()); err == nil {
-		t.Errorf("list with one failing host returned %v with no error", instances)
+	if instances, err := client.List(t.Context()); !errors.Is(err, ErrPartialList) || len(instances) != 2 {
+		t.Errorf("list with one failing host returned %v and %v, expected b, d and ErrPartialList", instances, err)
 	}
 }
 
@@ -70,6 +72,61 @@ func TestLaunchAvoidsHostThatIsDown(t *testing.T) {
 	requireInstances(t, client, Instance{"a", Booting}, Instance{"b", Booting})
 	requireNoError(t, client.Launch(t.Context(), "c"))
 	requireInstances(t, failing, Instance{"c", Booting})
+}
+
+func TestHostThatHangsDelaysOnlyItsOwnCalls(t *testing.T) {
+	healthy, healthyServer := startHost(t, 3, "secret")
+	hanging, _ := startHost(t, 3, "secret")
+	var isHanging atomic.Bool
+	requestArrived, released := make(chan struct{}, 16), make(chan struct{})
+	hangingServer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		if isHanging.Load() {
+			requestArrived <- struct{}{}
+			<-released
+		}
+		NewHandler(hanging, "secret").ServeHTTP(w, request)
+	}))
+	defer hangingServer.Close()
+	release := sync.OnceFunc(func() { close(released) })
+	defer release()
+	client, err := NewClient([]string{hangingServer.URL, healthyServer.URL}, "secret", signTestToken)
+	requireNoError(t, err)
+	client.hosts.finishList(0, nil, nil, 0)
+	client.hosts.finishList(1, nil, nil, 0)
+
+	isHanging.Store(true)
+	firstLaunch := make(chan error, 1)
+	go func() { firstLaunch <- client.Launch(t.Context(), "a") }()
+	<-requestArrived
+	requireNoError(t, client.Launch(t.Context(), "b"))
+	requireInstances(t, healthy, Instance{"b", Booting})
+	requireNoError(t, client.Terminate(t.Context(), "b"))
+	if count := len(requestArrived); count > 0 {
+		t.Errorf("the hanging host got %d requests about another host's instance", count)
+	}
+	release()
+	requireNoError(t, <-firstLaunch)
+	requireInstances(t, client, Instance{"a", Booting})
+}
+
+func TestLaunchesPreferHostsThatListPromptly(t *testing.T) {
+	now := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	table := newHostTable(4)
+	table.finishList(0, nil, nil, slowListTime)
+	table.startList(1, now.Add(-slowListTime))
+	table.finishList(2, nil, errors.New("down"), 0)
+	table.finishList(3, []Instance{{"a", Running}}, nil, 0)
+	refusedHosts := map[int]bool{}
+	for index, expected := range []int{3, 0, 1, -1} {
+		hostIndex, _ := table.assignHost(fmt.Sprint("new-", index), refusedHosts, now)
+		if hostIndex != expected {
+			t.Fatalf("after refusals by %v, the launch went to host %d, expected %d", refusedHosts, hostIndex, expected)
+		}
+		refusedHosts[hostIndex] = true
+	}
+	if hostIndex, isRepeat := table.assignHost("new-1", nil, now); hostIndex != 0 || !isRepeat {
+		t.Errorf("a repeated launch went to host %d with isRepeat %v, expected host 0", hostIndex, isRepeat)
+	}
 }
 
 func TestHandlerRequiresTheSecret(t *testing.T) {

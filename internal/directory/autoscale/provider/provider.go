@@ -38,7 +38,7 @@ type Provider interface {
 	// means that nothing was started; after any other error the outcome is unknown.
 	Launch(ctx context.Context, id string) error
 	// List returns every instance that has not been terminated, or an error.
-	// It never returns a partial list.
+	// Only with an error that wraps ErrPartialList does it return a partial list.
 	List(ctx context.Context) ([]Instance, error)
 	// Terminate stops the instance id permanently. An unknown id is no error.
 	Terminate(ctx context.Context, id string) error
@@ -53,6 +53,8 @@ var (
 	ErrRefused = errors.New("launch refused")
 	// ErrThrottled reports a launch that started nothing because calls came too fast. A repeat may succeed.
 	ErrThrottled = errors.New("launch throttled")
+	// ErrPartialList reports a list in which some hosts' instances are missing or out of date.
+	ErrPartialList = errors.New("partial instance list")
 	// ErrInvalidID reports an instance ID that ValidateID rejects.
 	ErrInvalidID = errors.New("invalid instance ID")
 )

@@ -1,0 +1,122 @@
+package provider
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+)
+
+// slowListTime is the duration of a list from which its host gets launches only after the other hosts.
+const slowListTime = time.Second
+
+// hostTable is what a Client remembers of its hosts, so that a launch needs no request but its own.
+// Its methods are safe for concurrent use.
+type hostTable struct {
+	mutex sync.Mutex
+	hosts []hostState
+}
+
+type hostState struct {
+	// listed is the result of the latest list that succeeded.
+	listed []Instance
+	// launches has the IDs that were sent to the host and that it has not listed since.
+	launches map[string]bool
+	// listStartedAt is zero unless a list is in progress.
+	listStartedAt time.Time
+	// hasListResult is set once a list has ended. The next two describe the latest.
+	hasListResult, isDown, wasSlow bool
+}
+
+func newHostTable(hostCount int) *hostTable {
+	table := &hostTable{hosts: make([]hostState, hostCount)}
+	for hostIndex := range table.hosts {
+		table.hosts[hostIndex].launches = map[string]bool{}
+	}
+	return table
+}
+
+func (h *hostState) hasInstance(id string) bool {
+	return h.launches[id] || slices.ContainsFunc(h.listed, func(instance Instance) bool { return instance.ID == id })
+}
+
+// getRank orders the hosts for a launch at now: the prompt ones first, and then by their number of instances.
+func (h *hostState) getRank(now time.Time) []int {
+	isListLate := !h.listStartedAt.IsZero() && now.Sub(h.listStartedAt) >= slowListTime
+	slowness := 0
+	if h.wasSlow || isListLate {
+		slowness = 1
+	}
+	return []int{slowness, len(h.listed) + len(h.launches)}
+}
+
+// hasListResults reports whether a list of every host has succeeded or failed.
+func (t *hostTable) hasListResults() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return !slices.ContainsFunc(t.hosts, func(host hostState) bool { return !host.hasListResult })
+}
+
+func (t *hostTable) startList(hostIndex int, now time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.hosts[hostIndex].listStartedAt = cmp.Or(t.hosts[hostIndex].listStartedAt, now)
+}
+
+// finishList records the outcome of a list, and returns the host's latest known instances.
+func (t *hostTable) finishList(hostIndex int, instances []Instance, err error, duration time.Duration) []Instance {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	host := &t.hosts[hostIndex]
+	host.listStartedAt = time.Time{}
+	host.hasListResult, host.isDown, host.wasSlow = true, err != nil, duration >= slowListTime
+	if err == nil {
+		host.listed = instances
+		maps.DeleteFunc(host.launches, func(id string, _ bool) bool {
+			return slices.ContainsFunc(instances, func(instance Instance) bool { return instance.ID == id })
+		})
+	}
+	return host.listed
+}
+
+// findOwners returns the indexes of the hosts that are known to have id.
+func (t *hostTable) findOwners(id string) (hostIndexes []int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for hostIndex := range t.hosts {
+		if t.hosts[hostIndex].hasInstance(id) {
+			hostIndexes = append(hostIndexes, hostIndex)
+		}
+	}
+	return hostIndexes
+}
+
+// assignHost returns the host that has id. Otherwise it assigns id to the best host that is neither down nor in
+// refusedHosts, and returns -1 if there is none.
+func (t *hostTable) assignHost(id string, refusedHosts map[int]bool, now time.Time) (hostIndex int, isRepeat bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	best := -1
+	for hostIndex := range t.hosts {
+		host := &t.hosts[hostIndex]
+		if host.hasInstance(id) {
+			return hostIndex, true
+		}
+		isCandidate := !host.isDown && !refusedHosts[hostIndex]
+		if isCandidate && (best < 0 || slices.Compare(host.getRank(now), t.hosts[best].getRank(now)) < 0) {
+			best = hostIndex
+		}
+	}
+	if best >= 0 {
+		t.hosts[best].launches[id] = true
+	}
+	return best, false
+}
+
+// releaseLaunch forgets a launch that the host has refused or terminated.
+func (t *hostTable) releaseLaunch(hostIndex int, id string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	delete(t.hosts[hostIndex].launches, id)
+}
