@@ -1,7 +1,9 @@
 package autoscale
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -10,6 +12,10 @@ const (
 	// Extrapolating it for a whole boot time would order the quota at every step.
 	burstWindow  = 3 * time.Second
 	burstHorizon = 5 * time.Second
+	// A burst that shows in each of surgeStepCount consecutive steps is a surge, and not one jump. A surge is assumed
+	// to last a whole boot time, which usually orders the quota; the surplus is cancelled.
+	surgeStep      = time.Second
+	surgeStepCount = 3
 	// Growth within burstWindow is a burst only if it exceeds minBurstShare of demand
 	// and failoverFactor times the largest relay's load. Less may be clients that
 	// two relays report, during a handoff or after a failure.
@@ -61,6 +67,11 @@ func (h history) getMaximumSince(since time.Time) float64 {
 	return maximum
 }
 
+// getMinimum returns the least value that is retained.
+func (h history) getMinimum() float64 {
+	return slices.MinFunc(h, func(a, b sample) int { return cmp.Compare(a.value, b.value) }).value
+}
+
 // forecaster extrapolates the growth of demand. It sums each relay's change
 // between consecutive observations, so a relay that starts or stops reporting
 // is not mistaken for a change in demand.
@@ -68,9 +79,11 @@ type forecaster struct {
 	previousDemand map[string]float64
 	totalGrowth    float64
 	growth         history
+	// burstStartedAt is the start of the present burst, or zero if there is none.
+	burstStartedAt time.Time
 }
 
-func (f *forecaster) addObservation(now time.Time, relays []Relay) {
+func (f *forecaster) addObservation(now time.Time, relays []Relay, t totals) {
 	demandByRelay := make(map[string]float64, len(relays))
 	for _, relay := range relays {
 		previous, known := f.previousDemand[relay.ID]
@@ -89,21 +102,35 @@ func (f *forecaster) addObservation(now time.Time, relays []Relay) {
 	}
 	f.previousDemand = demandByRelay
 	f.growth.addSample(now, f.totalGrowth, trendWindow*trendWindowCount)
+	noise := max(minBurstShare*t.demand, failoverFactor*t.largestLoad)
+	if f.measureSlope(now, burstWindow)*burstWindow.Seconds() <= noise {
+		f.burstStartedAt = time.Time{}
+	} else if f.burstStartedAt.IsZero() {
+		f.burstStartedAt = now
+	}
 }
 
 // predictGrowth returns the expected rise in demand over horizon; never negative.
-func (f *forecaster) predictGrowth(now time.Time, t totals, horizon time.Duration) float64 {
-	sustainedSlope := math.Inf(1)
-	for index := range trendWindowCount {
-		end := now.Add(-time.Duration(index) * trendWindow)
-		sustainedSlope = min(sustainedSlope, f.measureSlope(end, trendWindow))
+func (f *forecaster) predictGrowth(now time.Time, horizon time.Duration) float64 {
+	growth := max(0, f.measureLeastSlope(now, trendWindow, trendWindowCount)*horizon.Seconds())
+	if f.burstStartedAt.IsZero() {
+		return growth
 	}
-	growth := max(0, sustainedSlope*horizon.Seconds())
-	noise := max(minBurstShare*t.demand, failoverFactor*t.largestLoad)
-	if burstSlope := f.measureSlope(now, burstWindow); burstSlope*burstWindow.Seconds() > noise {
-		growth = max(growth, burstSlope*min(horizon, burstHorizon).Seconds())
+	burstGrowth := f.measureSlope(now, burstWindow) * min(horizon, burstHorizon).Seconds()
+	surgeGrowth := 0.0
+	if slope := f.measureSlope(now, burstWindow); f.measureLeastSlope(now, surgeStep, surgeStepCount) > slope/2 {
+		surgeGrowth = slope * horizon.Seconds()
 	}
-	return growth
+	return max(growth, burstGrowth, surgeGrowth)
+}
+
+// measureLeastSlope returns the least slope in windowCount consecutive windows that end at now.
+func (f *forecaster) measureLeastSlope(now time.Time, window time.Duration, windowCount int) float64 {
+	slope := math.Inf(1)
+	for index := range windowCount {
+		slope = min(slope, f.measureSlope(now.Add(-time.Duration(index)*window), window))
+	}
+	return slope
 }
 
 func (f *forecaster) measureSlope(end time.Time, window time.Duration) float64 {

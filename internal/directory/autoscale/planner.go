@@ -19,7 +19,7 @@ const (
 	// scaleInDelay is how long demand must stay low before a drain starts.
 	scaleInDelay = 20 * time.Second
 	// cancelDelay is how long a boot must be surplus before it is cancelled.
-	cancelDelay = 8 * time.Second
+	cancelDelay = 4 * time.Second
 	// incompleteTimeout is how long mass silence is taken for the leader's own
 	// problem. After it, the planner scales out for the relays that do report.
 	incompleteTimeout = 5 * time.Second
@@ -31,14 +31,16 @@ const (
 	// minRelaunchWindow is the fewest throttled launches that are repeated at once.
 	minRelaunchWindow = 2
 
-	// bootHedge instances are kept booting per missing one, because some boots
-	// fail and the slowest are not worth waiting for.
-	bootHedge = 1.2
+	// These many instances are ordered per missing one, because some boots fail. While viewers wait, the slowest
+	// boots are not worth waiting for either. The calendar orders early enough for all of them.
+	urgentBootHedge, calendarBootHedge = 1.4, 1.2
+	// maxBootsPerMissing bounds the spare boots that are kept for the last missing instances.
+	maxBootsPerMissing = 3
 
 	// At most one relay in drainShareDivisor, or minConcurrentDrains, drains at
 	// once, so most of a viewer's fallbacks stay valid. A drain older than
 	// slowDrainAge no longer counts against that bound.
-	drainShareDivisor   = 10
+	drainShareDivisor   = 5
 	minConcurrentDrains = 4
 	slowDrainAge        = 30 * time.Second
 )
@@ -53,8 +55,9 @@ type Planner struct {
 	instances  map[string]*instance
 	boots      bootModel
 	forecaster forecaster
-	// needs holds back the cancellation of boots, and demands holds back drains.
-	needs, demands history
+	stranded   strandedCapacity
+	// keptCounts holds back the cancellation of boots, and demands holds back drains.
+	keptCounts, demands history
 	// completeSince and incompleteSince date the current run of complete or
 	// incomplete reports; one of them is zero.
 	completeSince, incompleteSince time.Time
@@ -96,7 +99,7 @@ func (p *Planner) Plan(now time.Time, observation Observation, inventory Invento
 	}
 	t := sumReports(observation.Relays, func(id string) bool { return p.instances[id] != nil })
 	capacity := newCapacityModel(t, p.settings.InstanceRate)
-	p.forecaster.addObservation(now, observation.Relays)
+	p.forecaster.addObservation(now, observation.Relays, t)
 	if p.trackCompleteness(now, t) {
 		p.planCapacity(now, t, observation, p.classifyInstances(now, instances), capacity)
 	}
@@ -175,19 +178,31 @@ func (p *Planner) hasCompleteReports(now time.Time, duration time.Duration) bool
 	return !p.completeSince.IsZero() && now.Sub(p.completeSince) >= duration
 }
 
-// estimateNeed returns the largest of present, forecast and calendar demand, and its name.
-func (p *Planner) estimateNeed(now time.Time, t totals, calendar calendarDemand) (need float64, source string) {
-	need, source = t.demand*scaleOutMargin, "present demand"
+// need is a rate that capacity is ordered for.
+type need struct {
+	rate      float64
+	source    string
+	bootHedge float64
+}
+
+// estimateNeed returns the largest of present, forecast and calendar demand.
+func (p *Planner) estimateNeed(now time.Time, t totals, calendar calendarDemand) need {
+	largest := need{t.demand * scaleOutMargin, "present demand", urgentBootHedge}
+	if strandedRate := p.stranded.addObservation(now, t, p.lacksInstances); strandedRate > 0 {
+		largest.rate += strandedRate
+		largest.source = "present demand, with the free capacity that a standing queue could not use,"
+	}
 	// While an open sale is filling as announced, the calendar knows better where the ramp ends.
 	if !p.settings.DisableForecast && !(calendar.isOpen && calendar.kept > t.demand) {
-		if forecast := t.demand + p.forecaster.predictGrowth(now, t, p.boots.estimateRemaining(0, 0.5)); forecast > need {
-			need, source = forecast, "forecast demand"
+		forecast := t.demand + p.forecaster.predictGrowth(now, p.boots.estimateRemaining(0, 0.5))
+		if forecast > largest.rate {
+			largest = need{forecast, "forecast demand", urgentBootHedge}
 		}
 	}
-	if calendar.ordered > need {
-		need, source = calendar.ordered, fmt.Sprintf("demand of the sale on %q", calendar.stream)
+	if calendar.ordered > largest.rate {
+		largest = need{calendar.ordered, fmt.Sprintf("demand of the sale on %q", calendar.stream), calendarBootHedge}
 	}
-	return need, source
+	return largest
 }
 
 func (p *Planner) planCapacity(now time.Time, t totals, observation Observation, f fleet, capacity *capacityModel) {
@@ -196,30 +211,42 @@ func (p *Planner) planCapacity(now time.Time, t totals, observation Observation,
 		sales = nil
 	}
 	lead := p.boots.getDeadline()
-	need, source := p.estimateNeed(now, t, t.estimateCalendarDemand(now, sales, catalog, lead))
-	p.status.NeededCount, p.status.Quota = capacity.countInstances(need), p.settings.Quota
+	need := p.estimateNeed(now, t, t.estimateCalendarDemand(now, sales, catalog, lead))
+	p.status.NeededCount, p.status.Quota = capacity.countInstances(need.rate), p.settings.Quota
 	target := capacity.limitCount(p.status.NeededCount, p.settings.Quota)
 	p.status.TargetCount = target
 	reason := fmt.Sprintf("%s is %.0f Mbit/s and owned capacity is %.0f Mbit/s, so the target is %d instances",
-		source, need*8/1e6, t.fixedCapacity*8/1e6, target)
+		need.source, need.rate*8/1e6, t.fixedCapacity*8/1e6, target)
 	p.drainFaultyInstances(now, f.faulty)
 	servingCount := len(f.serving) + p.cancelDrains(now, f.draining, target-len(f.serving), reason)
 	p.lacksInstances = servingCount < target
-	p.launchInstances(now, f, target-servingCount, reason)
+	p.launchInstances(now, f, int(math.Round(float64(target-servingCount)*need.bootHedge)), reason)
 
 	// Looking twice as far ahead keeps an instance that would be ordered again at once.
 	calendar := t.estimateCalendarDemand(now, sales, catalog, 2*lead)
-	keptNeed := max(need*scaleInMargin/scaleOutMargin, calendar.kept)
-	p.needs.addSample(now, keptNeed, cancelDelay)
+	keptNeed := max(need.rate*scaleInMargin/scaleOutMargin, calendar.kept)
+	// The history is of counts, since the owned capacity varies as well as the demand.
+	p.keptCounts.addSample(now, float64(capacity.countKeptInstances(keptNeed, p.settings.Quota)), cancelDelay)
 	p.demands.addSample(now, t.demand+t.silentLoad, scaleInDelay)
 	if p.hasCompleteReports(now, cancelDelay) {
-		keptCount := capacity.countKeptInstances(p.needs.getMaximumSince(now.Add(-cancelDelay)), p.settings.Quota)
-		p.cancelBoots(now, f, keptCount-servingCount, reason)
+		keptCount := int(p.keptCounts.getMaximumSince(now.Add(-cancelDelay)))
+		p.cancelBoots(now, f, countKeptBoots(keptCount, servingCount, need.bootHedge), reason)
 	}
 	if p.hasCompleteReports(now, scaleInDelay) && !calendar.isUnknown {
 		keptNeed = max(keptNeed, p.demands.getMaximumSince(now.Add(-scaleInDelay))*scaleInMargin)
 		p.startDrains(now, t, f, len(f.serving)-capacity.countKeptInstances(keptNeed, p.settings.Quota), reason)
 	}
+}
+
+// countKeptBoots returns how many boots may continue. The spare ones are a share of the whole target, and not of what
+// is still missing: the boots that are left are the slow ones, for which the spare ones were ordered.
+func countKeptBoots(targetCount, servingCount int, bootHedge float64) int {
+	missingCount := targetCount - servingCount
+	if missingCount <= 0 {
+		return 0
+	}
+	spareCount := int(math.Ceil(float64(targetCount) * (bootHedge - 1)))
+	return min(missingCount+spareCount, maxBootsPerMissing*missingCount) + 1
 }
 
 // cancelDrains returns up to missingCount instances to service, the fullest
@@ -233,8 +260,9 @@ func (p *Planner) cancelDrains(now time.Time, draining []*instance, missingCount
 	return count
 }
 
-func (p *Planner) launchInstances(now time.Time, f fleet, missingCount int, reason string) {
-	count := int(math.Round(float64(missingCount)*bootHedge)) - len(f.booting)
+// launchInstances raises the number of boots to bootCount, as far as the quota allows.
+func (p *Planner) launchInstances(now time.Time, f fleet, bootCount int, reason string) {
+	count := bootCount - len(f.booting)
 	freeQuota := p.settings.Quota - len(p.instances)
 	if count > freeQuota && len(p.boots.samples) > 0 {
 		for _, i := range f.overdue[:min(len(f.overdue), count-freeQuota)] {
@@ -270,10 +298,9 @@ func (p *Planner) repeatThrottledLaunches(now time.Time, instances []*instance) 
 }
 
 // cancelBoots bars surplus boots, the youngest first because they are furthest from ready.
-func (p *Planner) cancelBoots(now time.Time, f fleet, missingCount int, reason string) {
+func (p *Planner) cancelBoots(now time.Time, f fleet, keptCount int, reason string) {
 	surplus := slices.Concat(f.overdue, f.booting)
-	if missingCount > 0 {
-		keptCount := int(math.Ceil(float64(missingCount)*bootHedge)) + 1
+	if keptCount > 0 {
 		surplus = f.booting[min(keptCount, len(f.booting)):]
 	}
 	for _, i := range surplus {

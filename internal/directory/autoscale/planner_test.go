@@ -26,7 +26,7 @@ func TestSurgeIsOrderedInOneStepAndReturned(t *testing.T) {
 	c.runFor(30, baseDemand)
 	c.requireInstanceCount(0, 0)
 	c.runFor(1, surgeDemand)
-	c.requireInstanceCount(9, 13)
+	c.requireInstanceCount(10, 14)
 	status := c.planner.Status()
 	if !strings.Contains(status.LastAction, "present demand") || len(status.Booting) != len(c.ledger.ListInstances()) {
 		t.Errorf("status is %+v, expected a launch for present demand and every instance booting", status)
