@@ -11,11 +11,12 @@ const (
 	// A burst is measured over burstWindow and assumed to last burstHorizon more.
 	// Extrapolating it for a whole boot time would order the quota at every step.
 	burstWindow  = 3 * time.Second
-	burstHorizon = 5 * time.Second
+	burstHorizon = 2 * time.Second
 	// A burst that shows in each of surgeStepCount consecutive steps is a surge, and not one jump. A surge is assumed
-	// to last a whole boot time, which usually orders the quota; the surplus is cancelled.
+	// to last surgeDuration, so that its whole order is placed in its first seconds.
 	surgeStep      = time.Second
 	surgeStepCount = 3
+	surgeDuration  = 15 * time.Second
 	// Growth within burstWindow is a burst only if it exceeds minBurstShare of demand
 	// and failoverFactor times the largest relay's load. Less may be clients that
 	// two relays report, during a handoff or after a failure.
@@ -117,10 +118,8 @@ func (f *forecaster) predictGrowth(now time.Time, horizon time.Duration) float64
 		return growth
 	}
 	burstGrowth := f.measureSlope(now, burstWindow) * min(horizon, burstHorizon).Seconds()
-	surgeGrowth := 0.0
-	if slope := f.measureSlope(now, burstWindow); f.measureLeastSlope(now, surgeStep, surgeStepCount) > slope/2 {
-		surgeGrowth = slope * horizon.Seconds()
-	}
+	surgeTimeLeft := max(0, surgeDuration-now.Sub(f.burstStartedAt))
+	surgeGrowth := f.measureLeastSlope(now, surgeStep, surgeStepCount) * min(horizon, surgeTimeLeft).Seconds()
 	return max(growth, burstGrowth, surgeGrowth)
 }
 
