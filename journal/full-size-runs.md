@@ -11,3 +11,8 @@ a tenth of the machines being slow does to them. `where-the-time-goes.md` has th
 
 The layout is the last run's, with ten hosts for the sellers in place of six: 131 hosts of 8 cores.
 A rehearsal on 7 hosts checks the scripts and the laboratory first.
+
+## Question of the second run
+
+Do the fixes of the first run's causes hold at full size, on a new seed? Does the queue end within 55 s of the opening, and do 98% have their rendition within 85 s?
+The rehearsal is `flash-sale` on 8 hosts. It checks launches over several provider hosts, and has the tightest limit on node-seconds.

@@ -118,7 +118,9 @@ func (e *exchange) fetchValue(ctx context.Context, hostIndex int, path string, v
 		return err
 	}
 	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
+	if response.StatusCode == http.StatusNotFound {
+		return fmt.Errorf("host %d has no %s; if it is still starting, choose a later --start-time", hostIndex, path)
+	} else if response.StatusCode != http.StatusOK {
 		return fmt.Errorf("host %d answered %s with %s; do all hosts have the same --keys?", hostIndex, path, response.Status)
 	}
 	return json.NewDecoder(io.LimitReader(response.Body, maxPeerResponseSize)).Decode(value)
