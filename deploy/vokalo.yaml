@@ -115,6 +115,7 @@ directory:
     #quota: 40
     #node_mbps: 5000
     #command: [/etc/vokalo/provider-ec2.sh, production, vokalo-relay]
+    #batch_size: 40
   # Receivers of stream events; see docs/operations.md. A secret has at least 16 bytes.
   #webhooks:
     #- url: https://shop.example.com/hooks/vokalo

@@ -90,11 +90,12 @@ type Directory struct {
 
 // Cloud configures the autoscaler, which is off while Quota is 0. Set either URLs or Command.
 type Cloud struct {
-	Quota    int      `yaml:"quota,omitempty" help:"most cloud instances at once (default 0: no autoscaling)"`
-	NodeMbps float64  `yaml:"node_mbps,omitempty" help:"link rate of one cloud instance"`
-	URLs     []string `yaml:"urls,omitempty"`    // HTTP providers
-	Secret   string   `yaml:"secret,omitempty"`  // bearer secret of the HTTP providers
-	Command  []string `yaml:"command,omitempty"` // command-hook provider: program and leading arguments
+	Quota     int      `yaml:"quota,omitempty" help:"most cloud instances at once (default 0: no autoscaling)"`
+	NodeMbps  float64  `yaml:"node_mbps,omitempty" help:"link rate of one cloud instance"`
+	URLs      []string `yaml:"urls,omitempty"`    // HTTP providers
+	Secret    string   `yaml:"secret,omitempty"`  // bearer secret of the HTTP providers
+	Command   []string `yaml:"command,omitempty"` // command-hook provider: program and leading arguments
+	BatchSize int      `yaml:"batch_size,omitempty" help:"most instances in one launch-batch call (default 0: use launch)"`
 	// DisableForecast and DisableCalendar exist for comparisons; see journal/predictive-scaling.md.
 	// Each saves cloud node-seconds when its signal is wrong and lengthens the queue when it is right.
 	DisableForecast bool `yaml:"disable_forecast,omitempty"`

@@ -22,7 +22,14 @@ func newProvider(cloud config.Cloud, signToken provider.TokenSigner) (provider.P
 	case len(cloud.URLs) > 0:
 		return provider.NewClient(cloud.URLs, cloud.Secret, signToken)
 	}
-	return provider.NewCommand(cloud.Command, signToken)
+	command, err := provider.NewCommand(cloud.Command, signToken)
+	if err != nil {
+		return nil, err
+	}
+	if cloud.BatchSize > 0 {
+		command.EnableBatches(cloud.BatchSize)
+	}
+	return command, nil
 }
 
 func (t *term) observeCluster() autoscale.Observation {

@@ -22,9 +22,7 @@ const (
 	failureLifetime = 10 * time.Second
 	// commitTimeout bounds one change to the State.
 	commitTimeout = 5 * time.Second
-	// maxConcurrentActions bounds the calls in progress, which may be processes.
-	maxConcurrentActions = 32
-	nonceLength          = 8
+	nonceLength   = 8
 )
 
 // Controller runs a Planner for one leadership term.
@@ -55,13 +53,11 @@ func (c *Controller) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	group.Go(func() { runPeriodically(ctx, listInterval, func() { c.refreshInventory(ctx) }) })
-	semaphore := make(chan struct{}, maxConcurrentActions)
 	runPeriodically(ctx, PlanInterval, func() {
-		// The planner has one action per instance outstanding, which bounds the goroutines.
+		// The planner has one action per instance outstanding, which bounds the goroutines. A whole order reaches
+		// the provider at once, so that it can launch batches.
 		for _, action := range c.planActions() {
 			group.Go(func() {
-				semaphore <- struct{}{}
-				defer func() { <-semaphore }()
 				if ctx.Err() == nil {
 					c.completeAction(action, PerformAction(ctx, c.state, c.provider, action))
 				}

@@ -39,6 +39,9 @@ type cluster struct {
 	// isInventoryPartial hides every instance from the planner, as a provider host that has never answered does.
 	isInventoryPartial bool
 
+	// listingDelay is the age from which the provider lists an instance.
+	listingDelay time.Duration
+
 	// afterReports, if set, is called before each plan.
 	afterReports func()
 
@@ -149,7 +152,13 @@ func (c *cluster) getInventory() autoscale.Inventory {
 	if c.isInventoryPartial {
 		return autoscale.Inventory{IsPartial: true}
 	}
-	return autoscale.Inventory{Instances: c.ledger.ListInstances(), ListedAt: c.getTime()}
+	instances := c.ledger.ListInstances()
+	for _, entry := range c.ledger.Entries() {
+		if c.elapsed-entry.LaunchedAt < c.listingDelay {
+			instances = slices.DeleteFunc(instances, func(listed provider.Instance) bool { return listed.ID == entry.ID })
+		}
+	}
+	return autoscale.Inventory{Instances: instances, ListedAt: c.getTime()}
 }
 
 func (c *cluster) performAction(action autoscale.Action) error {

@@ -13,8 +13,9 @@ const (
 	retryDelay = time.Second
 	// terminateInterval separates repeated terminations of an instance that stays listed.
 	terminateInterval = 10 * time.Second
-	// listingDelay is how long a provider may take to list an instance that it launched.
-	listingDelay = 15 * time.Second
+	// unlistedTimeout is how long a boot that the provider has listed may be missing from its lists. One that it has
+	// never listed has the whole boot timeout, since a cloud's lists can be minutes behind its launches.
+	unlistedTimeout = 15 * time.Second
 	// disappearanceTimeout is how long an activated instance must be both
 	// unlisted and silent before its record is removed.
 	disappearanceTimeout = time.Minute
@@ -39,6 +40,7 @@ type instance struct {
 	ownLaunch   bool
 	// existedAt is the last evidence that it exists: a listing, a launch or a report.
 	existedAt      time.Time
+	wasListed      bool
 	launchFailed   bool
 	isThrottled    bool // its launch must be repeated
 	drainStartedAt time.Time
@@ -99,6 +101,7 @@ func (p *Planner) updateInstances(now time.Time, relays []Relay, inventory Inven
 			i.ownLaunch = false
 		}
 		i.record, i.state = records[id], states[id]
+		i.wasListed = i.wasListed || i.state != ""
 		if i.record.Phase == "" && i.state == "" && i.pendingAction == "" {
 			delete(p.instances, id)
 			continue
@@ -156,8 +159,8 @@ func (p *Planner) planOrdered(now time.Time, i *instance, listedAt time.Time) (k
 		return Bar, "recorded by an earlier leader, and its provider host may be down"
 	case i.existedAt.IsZero():
 		return Launch, "recorded by an earlier leader and not listed by the provider"
-	case i.state == "" && listedAt.Sub(i.existedAt) > listingDelay:
-		return Bar, "not listed by the provider"
+	case i.wasListed && i.state == "" && listedAt.Sub(i.existedAt) > unlistedTimeout:
+		return Bar, "no longer listed by the provider"
 	case now.Sub(i.firstSeenAt) > bootTimeout:
 		return Bar, "boot timeout"
 	}

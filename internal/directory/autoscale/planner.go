@@ -28,8 +28,8 @@ const (
 	adoptionHold = 90 * time.Second
 	// launchBackoff separates probe launches while the provider refuses.
 	launchBackoff = 1500 * time.Millisecond
-	// minRelaunchWindow is the fewest throttled launches that are repeated at once.
-	minRelaunchWindow = 2
+	// These bound the number of throttled launches that are repeated at once.
+	minRelaunchWindow, maxRelaunchWindow = 2, 32
 
 	// These many instances are ordered per missing one, because some boots fail. While viewers wait, the slowest
 	// boots are not worth waiting for either. The calendar orders early enough for all of them.
@@ -130,7 +130,7 @@ func (p *Planner) CompleteAction(now time.Time, action Action, err error) {
 		i.retryAt = now.Add(retryDelay)
 	case action.Kind == Launch:
 		i.existedAt, p.launchRetryAt = now, time.Time{}
-		p.relaunchWindow = min(p.relaunchWindow+1, maxConcurrentActions)
+		p.relaunchWindow = min(p.relaunchWindow+1, maxRelaunchWindow)
 	case action.Kind == Terminate:
 		i.terminatedAt = now
 	}

@@ -321,3 +321,15 @@ func TestNewLeaderScalesWhileAProviderHostIsDown(t *testing.T) {
 	c.runFor(60, baseDemand)
 	c.requireInstanceCount(0, 0)
 }
+
+func TestInstancesThatAreListedMinutesLateServeAndAreReturned(t *testing.T) {
+	c := newCluster(t, reactive, makeBehavior(40, 40, 60, 80))
+	c.listingDelay = 4 * time.Minute
+	c.runFor(85, surgeDemand)
+	c.requireCapacity(surgeDemand)
+	if count := c.actionCounts[autoscale.Launch]; count > 14 {
+		t.Errorf("%d instances were launched, expected one order of at most 14", count)
+	}
+	c.runFor(60, baseDemand)
+	c.requireInstanceCount(0, 0)
+}

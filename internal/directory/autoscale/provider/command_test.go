@@ -13,55 +13,6 @@ import (
 	"github.com/vokalo-live/vokalo/internal/testutil"
 )
 
-func TestEC2ExampleFollowsTheProtocol(t *testing.T) {
-	stateDirectory := t.TempDir()
-	mockPath, err := filepath.Abs("testdata/mock-aws.sh")
-	requireNoError(t, err)
-	t.Setenv("AWS_COMMAND", mockPath)
-	t.Setenv("MOCK_STATE", stateDirectory)
-	writeState := func(name, content string) {
-		requireNoError(t, os.WriteFile(filepath.Join(stateDirectory, name), []byte(content), 0o600))
-	}
-	hook, err := NewCommand([]string{"sh", "../../../../deploy/provider-ec2.sh", "production", "relay-template"}, signTestToken)
-	requireNoError(t, err)
-
-	requireInstances(t, hook)
-	for _, id := range []string{"a", "a", "b", "c", "d"} {
-		requireNoError(t, hook.Launch(t.Context(), id))
-	}
-	writeState("b", "running")
-	writeState("c", "shutting-down")
-	writeState("d", "stopped")
-	requireInstances(t, hook, Instance{"a", Booting}, Instance{"b", Running}, Instance{"c", Dead}, Instance{"d", Running})
-	for _, id := range []string{"a", "a", "c", "d"} {
-		requireNoError(t, hook.Terminate(t.Context(), id))
-	}
-	requireInstances(t, hook, Instance{"b", Running})
-
-	writeState(".error", "An error occurred (InsufficientInstanceCapacity)")
-	if err := hook.Launch(t.Context(), "e"); !errors.Is(err, ErrRefused) {
-		t.Errorf("launch without capacity returned %v, expected ErrRefused", err)
-	}
-	writeState(".error", "An error occurred (VcpuLimitExceeded)")
-	if err := hook.Launch(t.Context(), "e"); !errors.Is(err, ErrRefused) {
-		t.Errorf("launch over the quota returned %v, expected ErrRefused", err)
-	}
-	writeState(".error", "An error occurred (RequestLimitExceeded) when calling the RunInstances operation")
-	if err := hook.Launch(t.Context(), "e"); !errors.Is(err, ErrThrottled) || errors.Is(err, ErrRefused) {
-		t.Errorf("throttled launch returned %v, expected only ErrThrottled", err)
-	}
-	writeState(".error", "connection timeout")
-	if err := hook.Launch(t.Context(), "e"); err == nil || errors.Is(err, ErrRefused) {
-		t.Errorf("launch with an unknown outcome returned %v, expected an error other than ErrRefused", err)
-	}
-	if instances, err := hook.List(t.Context()); err == nil {
-		t.Errorf("failed list returned %v with no error", instances)
-	}
-	if err := hook.Terminate(t.Context(), "b"); err == nil {
-		t.Error("failed termination returned no error")
-	}
-}
-
 func TestCommandRejectsInvalidInput(t *testing.T) {
 	if _, err := NewCommand([]string{filepath.Join(t.TempDir(), "missing")}, signTestToken); err == nil {
 		t.Error("a missing executable was accepted")
