@@ -33,7 +33,7 @@ const (
 
 	// These many instances are ordered per missing one, because some boots fail. While viewers wait, the slowest
 	// boots are not worth waiting for either. The calendar orders early enough for all of them.
-	urgentBootHedge, calendarBootHedge = 1.4, 1.2
+	urgentBootHedge, calendarBootHedge = 1.3, 1.2
 	// maxBootsPerMissing bounds the spare boots that are kept for the last missing instances.
 	maxBootsPerMissing = 3
 

@@ -26,7 +26,7 @@ func TestSurgeIsOrderedInOneStepAndReturned(t *testing.T) {
 	c.runFor(30, baseDemand)
 	c.requireInstanceCount(0, 0)
 	c.runFor(1, surgeDemand)
-	c.requireInstanceCount(10, 14)
+	c.requireInstanceCount(9, 13)
 	status := c.planner.Status()
 	if !strings.Contains(status.LastAction, "present demand") || len(status.Booting) != len(c.ledger.ListInstances()) {
 		t.Errorf("status is %+v, expected a launch for present demand and every instance booting", status)
@@ -327,8 +327,8 @@ func TestInstancesThatAreListedMinutesLateServeAndAreReturned(t *testing.T) {
 	c.listingDelay = 4 * time.Minute
 	c.runFor(85, surgeDemand)
 	c.requireCapacity(surgeDemand)
-	if count := c.actionCounts[autoscale.Launch]; count > 14 {
-		t.Errorf("%d instances were launched, expected one order of at most 14", count)
+	if count := c.actionCounts[autoscale.Launch]; count > 13 {
+		t.Errorf("%d instances were launched, expected one order of at most 13", count)
 	}
 	c.runFor(60, baseDemand)
 	c.requireInstanceCount(0, 0)
