@@ -95,7 +95,7 @@ type Cloud struct {
 	URLs      []string `yaml:"urls,omitempty"`    // HTTP providers
 	Secret    string   `yaml:"secret,omitempty"`  // bearer secret of the HTTP providers
 	Command   []string `yaml:"command,omitempty"` // command-hook provider: program and leading arguments
-	BatchSize int      `yaml:"batch_size,omitempty" help:"most instances in one launch-batch call (default 0: use launch)"`
+	BatchSize int      `yaml:"batch_size,omitempty" help:"most instances in one launch (default 0: no batches)"`
 	// DisableForecast and DisableCalendar exist for comparisons; see journal/predictive-scaling.md.
 	// Each saves cloud node-seconds when its signal is wrong and lengthens the queue when it is right.
 	DisableForecast bool `yaml:"disable_forecast,omitempty"`

@@ -187,7 +187,7 @@ func (v *validator) checkDirectory(directory Directory) {
 		v.require((len(cloud.URLs) > 0) != (len(cloud.Command) > 0), "directory.cloud", "set exactly one of command and urls")
 		v.require(len(cloud.URLs) == 0 || cloud.Secret != "", "directory.cloud.secret", "required with urls")
 		v.require(cloud.BatchSize >= 0, "directory.cloud.batch_size", "expected 0 or more, got %d", cloud.BatchSize)
-		v.require(cloud.BatchSize == 0 || len(cloud.Command) > 0, "directory.cloud.batch_size", "applies only to command")
+		v.require(cloud.BatchSize == 0 || len(cloud.Command) > 0, "directory.cloud.batch_size", "needs command")
 	}
 	v.require(directory.ShowWindow == 0 || directory.ShowWindow >= timing.BroadcastGrace && directory.ShowWindow <= time.Hour, "directory.show_window", "expected %v to 1h, got %v", timing.BroadcastGrace, directory.ShowWindow)
 	v.require(len(directory.Webhooks) <= maxWebhookCount, "directory.webhooks", "expected at most %d, got %d", maxWebhookCount, len(directory.Webhooks))

@@ -65,7 +65,9 @@ func TestStandingQueueIsServedAlthoughTheSumsShowFreeCapacity(t *testing.T) {
 	const demand = 0.9 * ownedCapacity
 	c.afterReports = func() {
 		if c.countRelays(autoscale.Active) == edgeCount {
-			c.state.UpdateRelay("edge-0", func(relay *autoscale.Relay) { relay.Reserved, relay.Queued = 0, relay.Reserved })
+			c.state.UpdateRelay("edge-0", func(relay *autoscale.Relay) {
+				relay.Reserved, relay.Queued = 0, relay.Reserved
+			})
 		}
 	}
 	c.runFor(9, demand)

@@ -155,7 +155,8 @@ func (c *cluster) getInventory() autoscale.Inventory {
 	instances := c.ledger.ListInstances()
 	for _, entry := range c.ledger.Entries() {
 		if c.elapsed-entry.LaunchedAt < c.listingDelay {
-			instances = slices.DeleteFunc(instances, func(listed provider.Instance) bool { return listed.ID == entry.ID })
+			isEntry := func(listed provider.Instance) bool { return listed.ID == entry.ID }
+			instances = slices.DeleteFunc(instances, isEntry)
 		}
 	}
 	return autoscale.Inventory{Instances: instances, ListedAt: c.getTime()}

@@ -61,7 +61,8 @@ func (c *Command) Launch(ctx context.Context, id string) error {
 	return classifyLaunchError(err)
 }
 
-// EnableBatches makes concurrent launches share calls of launch-batch with up to maxSize IDs. Call it before any launch.
+// EnableBatches makes concurrent launches share calls of launch-batch with up to maxSize IDs.
+// Call it before any launch.
 func (c *Command) EnableBatches(maxSize int) {
 	c.batcher = &batcher{maxSize: maxSize, launchBatch: c.launchBatch}
 }

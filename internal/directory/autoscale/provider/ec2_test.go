@@ -118,7 +118,7 @@ func TestEC2BatchFallsBackAndReportsWhatStarted(t *testing.T) {
 			expectedInstances = append(expectedInstances, Instance{"r", Booting})
 		}
 		if !errors.Is(err, expected) || len(started) != len(expectedInstances) {
-			t.Errorf("the batch started %v and returned %v, expected %v and %v", started, err, expectedInstances, expected)
+			t.Errorf("the batch returned %v and %v, expected %v and %v", started, err, expectedInstances, expected)
 		}
 		requireInstances(t, m, expectedInstances...)
 		for _, instance := range expectedInstances {
