@@ -8,7 +8,7 @@ order followed the ramp instead of leading it. Each second of that is a second o
 ## Options
 
 - **Earlier forecast.** Growth in each of three consecutive seconds is a surge, and is continued until 15 s after it was noticed. A single jump never qualifies.
-- **Wide order.** The same surge is continued for a whole boot time, which orders the quota. The surplus is cancelled 4 s after the ramp. Commit "Order wide at a surge, and cancel the surplus" (WIDE) has it.
+- **Wide order.** The same surge is continued for a whole boot time, which orders the quota. The surplus is cancelled 4 s after the ramp. Commit "Order wide at a surge, and cancel the surplus" (fbbce036) has it.
 
 The curve is from the planner itself against a fluid model, in which a relay fills at once. "Queue" is when the boots that end the queue are up, and "rendition" when
 98.5% of the demand fits, in seconds from the opening. The shapes are those of `full-scale` and `flash-sale`, and a false alarm: a ramp of 6 s that ends at 75% of the owned capacity.

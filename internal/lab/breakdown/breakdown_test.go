@@ -88,7 +88,6 @@ func newSaleRun(t *testing.T) *run {
 
 func TestTablesOfASale(t *testing.T) {
 	r := newSaleRun(t)
-	r.Context.Scenario.Topology.Central.Count = 0
 	var rows []string
 	for _, table := range r.listTables() {
 		for _, row := range table.Rows {

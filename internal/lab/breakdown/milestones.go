@@ -83,7 +83,8 @@ func (r *run) tabulateMilestones() Table {
 	leastKbps := lowerShare*s.Renditions[0].Kbps + (1-lowerShare)*s.GetMeanKbps()
 	table.Rows = [][]string{{
 		"98% are admitted", r.sale.formatEnd(hasQueue), r.sale.formatEnd(isShortOf(leastKbps)),
-		"Every link is full, all who accept it start low, and the whole quota is ordered after 2 s or when announced",
+		"Edge links are full with no reserve, all who accept it start low, and the whole quota is ordered " +
+			"after 2 s or when announced",
 	}, {
 		"98% have their rendition", r.sale.formatEnd(isLowered), r.sale.formatEnd(isShortOf(s.GetMeanKbps())),
 		"The same, at the requested renditions",
@@ -122,16 +123,13 @@ func (r *run) describeLastReturn(ownedKbps float64) []string {
 	}
 	return []string{
 		fmt.Sprintf("The last cloud relay is returned, from the fall at %d s", fallS),
-		fall.formatEnd(isRented), fall.formatEnd(isNeeded), "Demand fits the owned relays, and a drain takes 5 s",
+		fall.formatEnd(isRented), fall.formatEnd(isNeeded), "Demand fits the edges, and a drain takes 5 s",
 	}
 }
 
-// sumOwnedKbps returns the nominal payload rate that the edges and central relays can send to viewers.
+// sumOwnedKbps returns the nominal payload rate of the edges. The central relays' links carry sellers and copies.
 func sumOwnedKbps(s *scenario.Scenario) float64 {
-	mbps := float64(s.Topology.Central.Count) * s.Topology.Central.Mbps
-	if s.Topology.SiteMbps > 0 {
-		mbps = min(mbps, s.Topology.SiteMbps)
-	}
+	mbps := 0.0
 	for _, edge := range s.ListEdges() {
 		mbps += edge.Mbps
 	}
