@@ -1,17 +1,17 @@
-# An edge on a small link keeps changing its source beside a replay
+# An edge on a small link kept changing its source
 
-**Open.** `hls/replay-saturates-ingress.py` failed in a run of `.ci/run` on a1597a5e: the live viewer got 25 segments of 30, and 27 are required. Replay kept to its share of the link.
+**How it showed:** `hls/replay-saturates-ingress.py` failed in about one run of 15, in release 0001eadc too: the live viewer got 25 segments of 30. Replay kept to its share of the link.
 
-| Build | Runs, side by side | Failed |
+**Cause,** from a log of every route's changes: a live segment takes 0.42 s of the 10 Mbit/s link, and the parent's heartbeat waits behind it. With a replay's payload or a catch-up on the link too,
+the heartbeat was over 550 ms late. The edge moved to another parent and fetched the segments again, which made that parent late. It changed its parent up to 14 times in a minute.
+The replay was only one trigger: the first HLS viewer's cached segments began the same cycle.
+
+| Tried, on a link of 8.5 Mbit/s | Runs that passed | Segments of 30 |
 | --- | --- | --- |
-| a1597a5e | 12, beside that one | 0 |
-| 0001eadc | 8 | 1, also with 25 segments |
+| Nothing | 1 of 2 | 25, 30 |
+| Wait 1.1 s while other sources show a queue | 2 of 3 | 27, 29, 30; still 9 to 12 subscriptions. Most moves came at 1.1 s, or while no other source showed a queue |
+| Allow twice the time that one segment takes of the relay's link (`upstream/transfer.go`) | 4 of 4 | 30 each |
 
-So the fault is older than this release's changes. In the failed run of 0001eadc, the edge found its parents late in turn for the last 20 s.
+**Cost:** such an edge leaves a parent that has really failed up to 1 s later. No link of the scenarios is that small.
 
-**Probable cause, not traced:** a live segment takes 0.42 s of the 10 Mbit/s link. Replay limits its mean rate, but a hall sends each payload at once. When the two coincide, the
-live one is over 550 ms late. The edge changes its source, and the catch-up makes the next one late too.
-
-**Not tried:** a hall that paces a replay's payload at a rate that the relay states.
-
-**Test:** the script is unchanged, and listed as an expected failure. Until it is fixed, CI therefore does not notice if replay exceeds its share on real processes.
+**Tests:** `TestSmallLinkKeepsAParentWhoseHeartbeatWaitsBehindASegment`, and the unchanged script.

@@ -101,6 +101,8 @@ export class Connection {
   #hasParts = false;
   /** From a session record with catch_up until the first media, the relay sends as often as for parts. */
   #isCatchingUp = false;
+  /** The latest record is a heartbeat that promises the same for the next one. */
+  #isPrompt = false;
   /** @type {{type: number, body: Uint8Array<ArrayBuffer>, receivedSize: number, transferTime: number} | null} */
   #partial = null;
 
@@ -147,6 +149,7 @@ export class Connection {
     }
     this.#partial = null;
     const record = parseRecord(type, body, partial.transferTime);
+    this.#isPrompt = record.type === "heartbeat" && (body[0] & 2) !== 0;
     if (record.type === "session") {
       this.#hasParts = record.parts ?? false;
       this.#isCatchingUp = record.catch_up ?? false;
@@ -174,7 +177,8 @@ export class Connection {
    */
   async #readInto(destination) {
     if (this.#unread.length === 0) {
-      const timeoutMs = this.#hasParts || this.#isCatchingUp ? PART_SILENCE_TIMEOUT_MS : SILENCE_TIMEOUT_MS;
+      const isFrequent = this.#hasParts || this.#isCatchingUp || this.#isPrompt;
+      const timeoutMs = isFrequent ? PART_SILENCE_TIMEOUT_MS : SILENCE_TIMEOUT_MS;
       const value = await this.#answer.readChunk(timeoutMs, this.#listener.onSilence);
       if (!value) {
         throw new Error("the relay closed the connection");
