@@ -99,7 +99,7 @@ bench-ingest: build ## Measure sellers per relay core, by each protocol, beside 
 	go run ./bench/ingest $(ARGS)
 
 bench-ladder: ## Measure reach with and without transcoding, and the delay that it adds to the source; needs ffmpeg
-	go test -v -count $(COUNT) -timeout 30m -tags video,slow -run 'TestLadder(Reach|SourceDelay)' ./test/video
+	go test -v -count $(COUNT) -timeout 30m -tags video,slow -run 'TestLadder(Reach|SourceDelay|ForASlowViewer)' ./test/video
 
 bench-fleet: ## Check the directory's limits with 1,600 relays and 100,000 sellers; needs 16 idle cores
 	go test ./internal/directory -run '^$$' -bench Fleet -benchtime 1x -timeout 20m $(ARGS)

@@ -64,6 +64,8 @@ func (t *term) observeHealth(status *admin.Status) health.Cluster {
 		string(topology.TierCentral): {}, string(topology.TierCloud): {}, string(topology.TierEdge): {}, string(topology.RoleOrigin): {},
 	}
 	oldestReportAt := t.findOldestViewerReport(now)
+	lateViewers := lateViewerTotals{}
+	isSellerLate := func(stream string) bool { return t.tracker.GetStreamTotals().Get(stream).LateCount > 0 }
 	for _, id := range slices.Sorted(maps.Keys(t.state.Nodes)) {
 		node := t.state.Nodes[id]
 		cluster.Nodes = append(cluster.Nodes, t.describeNode(node, 0))
@@ -74,7 +76,11 @@ func (t *term) observeHealth(status *admin.Status) health.Cluster {
 			cluster.RestartedNodeIDs = append(cluster.RestartedNodeIDs, id)
 		}
 		t.addNode(status, node, oldestReportAt, now)
+		if t.isLive(node, now) && t.isReportCurrent(node, now) {
+			lateViewers.addReport(node, &t.tracker.GetSession(node).Report, isSellerLate)
+		}
 	}
+	status.LateViewers = lateViewers.list()
 	status.SiteLink = describeSiteLink(t.listCentralReports(now), status.Tiers)
 	return cluster
 }

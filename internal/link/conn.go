@@ -90,6 +90,7 @@ type Conn struct {
 	openedAt time.Time
 
 	// sendHeartbeat owns these.
+	heartbeatMutex  sync.Mutex // guards heartbeatFrame and sentTrustSerial
 	heartbeatFrame  []byte
 	sentTrustSerial uint64
 
@@ -138,10 +139,17 @@ func (c *Conn) start(options Options, peerClock time.Duration) {
 
 // sendHeartbeat also enforces Options.Timeout. All of a process's links send theirs in one wake-up.
 func (c *Conn) sendHeartbeat() {
-	now := c.getClock()
-	if err := c.health.CheckTimeout(now, c.GetQueueDelay(), c.options.Timeout); err != nil {
+	if err := c.health.CheckTimeout(c.getClock(), c.GetQueueDelay(), c.options.Timeout); err != nil {
 		c.closeWithError(fmt.Errorf("link to %s: %w", c.PeerID, err))
 	}
+	c.SendHeartbeat()
+}
+
+// SendHeartbeat queues a heartbeat now, beside the periodic ones. It does not block.
+func (c *Conn) SendHeartbeat() {
+	c.heartbeatMutex.Lock()
+	defer c.heartbeatMutex.Unlock()
+	now := c.getClock()
 	heartbeat := c.options.NewHeartbeat(c.getBacklog())
 	heartbeat.SignedTrust, c.sentTrustSerial = c.options.Keys.GetNextSignedTrust(c.sentTrustSerial)
 	c.heartbeatFrame = c.health.AppendHeartbeat(c.heartbeatFrame[:0], now, heartbeat)

@@ -60,6 +60,8 @@ type PeerState struct {
 	Version uint64
 	// Silence is the time since its arrival, and Staleness is as for Health.GetStaleness.
 	Silence, Staleness time.Duration
+	// PeerStaleness is as for Health.GetPeerStaleness.
+	PeerStaleness time.Duration
 	// QueueShare is the share of this end's latest heartbeats that have met a queue on their way. It is valid only with
 	// HasQueueShare, which a new link and a node of an earlier release lack.
 	QueueShare    float64
@@ -195,8 +197,9 @@ func (h *Health) GetPeerState(now time.Duration) PeerState {
 			Conditions:   Conditions(h.peerConditions.Load()),
 			BacklogDelay: time.Duration(h.peerBacklogDelay.Load()),
 		},
-		Silence:   now - time.Duration(h.heardAt.Load()),
-		Staleness: h.GetStaleness(now),
+		Silence:       now - time.Duration(h.heardAt.Load()),
+		Staleness:     h.GetStaleness(now),
+		PeerStaleness: h.GetPeerStaleness(),
 	}
 }
 

@@ -39,6 +39,7 @@ type Stream struct {
 
 type renditionState struct {
 	window           Window
+	lateness         latenessCheck
 	requestCount     int
 	partRequestCount int
 	activeSince      time.Time        // zero unless requested or lingering

@@ -47,6 +47,12 @@ func collectStatus(metrics chan<- prometheus.Metric, status admin.Status) {
 			addGauge("nodes", "Nodes by state; the states overlap.", prometheus.Labels{"tier": name, "state": state}, float64(count))
 		}
 	}
+	for _, region := range status.LateViewers {
+		for _, cause := range region.ListCauses() {
+			labels := prometheus.Labels{"region": region.Region, "cause": cause.Name}
+			addGauge("late_viewers", "Viewers that miss segments or are about to.", labels, float64(cause.ViewerCount))
+		}
+	}
 	if autoscaler := status.Autoscaler; autoscaler != nil {
 		addGauge("cloud_target_instances", "Instances that the autoscaler aims for.", nil, float64(autoscaler.TargetCount))
 		addGauge("cloud_provider_failing", "1 while the provider's last launch or list failed.", nil, convertFlag(autoscaler.ProviderError != ""))

@@ -13,12 +13,19 @@ import (
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
-// maxListedLadderProblems bounds a heartbeat.
-const maxListedLadderProblems = 3
+const (
+	// maxListedLadderProblems bounds a heartbeat.
+	maxListedLadderProblems = 3
+	// Ladders for slow viewers start only within spareTranscodeShare of the cores for transcoding.
+	spareTranscodeShare = 0.5
+)
 
 // startLadders leaves the relay working without transcoding if ffmpeg is missing or unfit.
 func (r *relay) startLadders(ctx context.Context, settings config.Relay) {
-	r.ladders = &encoder.Ladders{IsDemanded: r.directory.NeedsLadder, Unavailable: errors.New("relay.ffmpeg is not set")}
+	r.ladders = &encoder.Ladders{
+		IsDemanded: r.directory.NeedsLadder, HasSlowViewer: r.directory.HasSlowViewer,
+		Unavailable: errors.New("relay.ffmpeg is not set"),
+	}
 	if settings.FFmpeg == "" {
 		return
 	}
@@ -28,10 +35,15 @@ func (r *relay) startLadders(ctx context.Context, settings config.Relay) {
 		r.logger.Error("transcoding is off", "error", r.ladders.Unavailable)
 		return
 	}
-	pool.ReserveCores = func(cores, replacedCores float64) (func(), error) {
-		return r.Admission.AdmitTranscode(time.Now(), cores, replacedCores, settings.TranscodeCores)
+	limitPool := func(share float64) *transcode.Pool {
+		limited := *pool
+		limited.ReserveCores = func(cores, replacedCores float64) (func(), error) {
+			maxCores := share * r.Admission.GetTranscodeLimit(settings.TranscodeCores)
+			return r.Admission.AdmitTranscode(time.Now(), cores, replacedCores, maxCores)
+		}
+		return &limited
 	}
-	r.ladders.Pool = pool
+	r.ladders.Pool, r.ladders.SparePool = limitPool(1), limitPool(spareTranscodeShare)
 }
 
 func (r *relay) reportLadders(report *topology.Report) {

@@ -57,6 +57,8 @@ type Report struct {
 
 	SiteLink *SiteLinkReport `json:"site_link,omitempty"` // of a central relay
 
+	Late *LateReport `json:"late,omitempty"` // nil without a late viewer
+
 	CanTranscode bool `json:"can_transcode,omitempty"` // the relay has ffmpeg
 
 	DeliveryDelay time.Duration `json:"delivery_delay,omitempty"` // recent worst, from the end of capture to the write to a viewer

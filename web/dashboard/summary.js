@@ -22,6 +22,22 @@ function createSiteLinkTotal({ estimate, is_lower_bound, copies, viewers, blocke
   return createTotal("Site link", rate, use + queue, blocked ? "warning" : "");
 }
 
+const LATE_CAUSES = /** @type {const} */ (["paths", "relay", "tree", "seller"]);
+const MAX_LATE_REGION_COUNT = 3;
+
+/** @param {import("./api.js").LateViewers[]} regions */
+function createLateTotal(regions) {
+  const countLate = (/** @type {typeof regions[0]} */ region) => LATE_CAUSES.reduce((sum, cause) => sum + region[cause], 0);
+  const details = regions.toSorted((a, b) => countLate(b) - countLate(a)).map((region) => {
+    const causes = LATE_CAUSES.filter((cause) => region[cause] > 0);
+    return `${region.region}: ${causes.map((cause) => `${cause} ${formatCount(region[cause])}`).join(", ")}`;
+  });
+  const omittedCount = details.length - MAX_LATE_REGION_COUNT;
+  const detail = details.slice(0, MAX_LATE_REGION_COUNT).join("; ") + (omittedCount > 0 ? `; ${omittedCount} more` : "");
+  const lateCount = regions.reduce((sum, region) => sum + countLate(region), 0);
+  return createTotal("Late viewers", formatCount(lateCount), detail, "warning");
+}
+
 /** @param {Status} status */
 export function renderTotals(status) {
   const sumField = (/** @type {keyof import("./api.js").Tier} */ field) => sumRelays(status, field);
@@ -39,6 +55,7 @@ export function renderTotals(status) {
     delay > 0
       ? createTotal("Worst delay", formatSeconds(delay), `of ${DELAY_LIMIT_SECONDS} s after capture`, delaySeverity)
       : createTotal("Worst delay", stalledCount > 0 ? "No video" : "–", "no delivery measured", stalledCount > 0 ? "bad" : ""),
+    ...(status.late_viewers ? [createLateTotal(status.late_viewers)] : []),
     ...(status.site_link ? [createSiteLinkTotal(status.site_link)] : []),
   );
 }

@@ -47,6 +47,8 @@ type Status struct {
 	QueuedStreamCount int `json:"queued_stream_count"`
 	// StalledViewerCount is the audience of the streams in StreamInterrupted or StreamNoOrigin.
 	StalledViewerCount int `json:"stalled_viewer_count"`
+	// LateViewers has the regions with a late viewer, in order of name.
+	LateViewers []LateViewers `json:"late_viewers,omitempty"`
 	// CDNViewerCount estimates the viewers whom the CDN serves. Tiers leaves them out.
 	CDNViewerCount int       `json:"cdn_viewer_count"`
 	Replicas       []Replica `json:"replicas"`

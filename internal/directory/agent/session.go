@@ -43,14 +43,15 @@ type Session struct {
 	holdsAddress  bool
 	answerGap     time.Duration
 
-	view           atomic.Pointer[topology.View]
-	loads          atomic.Pointer[topology.Loads]
-	checkpoint     atomic.Pointer[topology.Checkpoint]
-	audiences      atomic.Pointer[map[string]int]
-	ladderStreams  atomic.Pointer[[]string]
-	inputlessShows atomic.Pointer[[]string]
-	clusterClock   atomic.Pointer[clockSample]
-	cues           atomic.Pointer[map[string][]cue.Cue]
+	view              atomic.Pointer[topology.View]
+	loads             atomic.Pointer[topology.Loads]
+	checkpoint        atomic.Pointer[topology.Checkpoint]
+	audiences         atomic.Pointer[map[string]int]
+	ladderStreams     atomic.Pointer[[]string]
+	slowViewerStreams atomic.Pointer[[]string]
+	inputlessShows    atomic.Pointer[[]string]
+	clusterClock      atomic.Pointer[clockSample]
+	cues              atomic.Pointer[map[string][]cue.Cue]
 	// isViewSettled is set once the directory has answered with a view or has been found unreachable.
 	isViewSettled atomic.Bool
 	// tokenRevision is the latest revision for which a source has said that playback needs a token.
@@ -73,6 +74,7 @@ func NewSession(description topology.Node, replicaCount int, cachedView *topolog
 	s.view.Store(cachedView)
 	s.audiences.Store(new(map[string]int))
 	s.ladderStreams.Store(new([]string))
+	s.slowViewerStreams.Store(new([]string))
 	s.inputlessShows.Store(new([]string))
 	return s
 }
@@ -80,6 +82,13 @@ func NewSession(description topology.Node, replicaCount int, cachedView *topolog
 // NeedsLadder reports whether stream is in the latest protocol.HeartbeatReply.LadderStreams.
 func (s *Session) NeedsLadder(stream string) bool {
 	_, found := slices.BinarySearch(*s.ladderStreams.Load(), stream)
+	return found
+}
+
+// HasSlowViewer reports whether stream is in the latest protocol.HeartbeatReply.SlowViewerStreams. It is safe for
+// concurrent use.
+func (s *Session) HasSlowViewer(stream string) bool {
+	_, found := slices.BinarySearch(*s.slowViewerStreams.Load(), stream)
 	return found
 }
 
@@ -190,6 +199,7 @@ func (s *Session) applyReply(now time.Time, heartbeat *protocol.Heartbeat, reply
 		s.previous.streams = reply.PendingStreams
 	}
 	s.ladderStreams.Store(new(reply.LadderStreams))
+	s.slowViewerStreams.Store(new(reply.SlowViewerStreams))
 	s.inputlessShows.Store(new(reply.InputlessShows))
 	s.cues.Store(new(reply.Cues))
 	if reply.Activated {

@@ -30,6 +30,7 @@ const (
 	KindDrainWaiting       = "drain_waiting"
 	KindNodePaused         = "node_paused" // only of incidents: a node reports a pause when it is over
 	KindDeliveryLate       = "delivery_late"
+	KindViewersLate        = "viewers_late"
 	KindAcksWaiting        = "acks_waiting"
 	KindClockSkew          = "clock_skew"
 	KindProviderFailing    = "provider_failing"
@@ -78,6 +79,7 @@ var Kinds = []Kind{
 	{string(topology.FaultUpstreamShort), warning, 0, "Viewers of the least watched streams are queued. The most watched stay on time.", "A shared link is full"},
 	{string(topology.FaultPenalized), warning, 3 * time.Second,
 		"It gets new clients and slots only as fast as it proves itself.", "A relay is slow"},
+	{KindViewersLate, warning, 10 * time.Second, "They miss segments, or are about to.", "Viewers are late"},
 	{KindRelayStopped, warning, 45 * time.Second,
 		"Its capacity is lost until it is restarted or removed.", "A relay is out of service"},
 	{KindDrainWaiting, warning, 2 * time.Second,

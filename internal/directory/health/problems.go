@@ -78,6 +78,7 @@ func ListProblems(cluster Cluster) []admin.Problem {
 	list.checkRelays(cluster, list.hasOriginProblem())
 	list.checkDrains(cluster)
 	list.checkCapacity(cluster.Status)
+	list.checkLateViewers(cluster.Status)
 	list.checkDomains(cluster)
 	list.checkClocks(cluster)
 	return list.sort()

@@ -75,7 +75,7 @@ func (t *Tracker) AnswerHeartbeat(replicated *state.State, role topology.Role, h
 			reply.Audiences, reply.InputlessShows = t.countAudiences(heartbeat.Report.Streams), t.inputlessShows[node.Shard]
 		} else if role == topology.RoleRelay {
 			if heartbeat.Report.Encoders > 0 || heartbeat.Report.CanTranscode {
-				reply.LadderStreams = t.ladderStreams
+				reply.LadderStreams, reply.SlowViewerStreams = t.ladderStreams, t.slowViewerStreams
 			}
 			reply.Audiences = t.countViewers(heartbeat.Report.CountedStreams)
 			reply.Loads = t.SampleLoads(node.Region)

@@ -21,7 +21,8 @@ const (
 	maxLadderStreamCount = 128
 )
 
-// UpdateLadderStreams sets protocol.HeartbeatReply.LadderStreams of later replies. Call it after PlanMaintenance.
+// UpdateLadderStreams sets protocol.HeartbeatReply.LadderStreams and SlowViewerStreams of later replies. Call it
+// after PlanMaintenance.
 func (t *Tracker) UpdateLadderStreams(replicated *state.State, wallTime time.Time) {
 	var limit float64
 	for _, session := range t.loads.all {
@@ -39,7 +40,33 @@ func (t *Tracker) UpdateLadderStreams(replicated *state.State, wallTime time.Tim
 			audiences[sale.Stream] = max(audiences[sale.Stream], sale.ExpectedViewers)
 		}
 	}
-	names := slices.SortedFunc(maps.Keys(audiences), func(a, b string) int { return cmp.Or(cmp.Compare(audiences[b], audiences[a]), cmp.Compare(a, b)) })
-	t.ladderStreams = names[:min(len(names), maxLadderStreamCount)]
-	slices.Sort(t.ladderStreams)
+	t.ladderStreams, t.slowViewerStreams = listMostWatched(audiences), listMostWatched(t.countSlowViewerAudiences())
+}
+
+// countSlowViewerAudiences keeps a stream while it is watched, since its slow viewers keep up once it has a ladder.
+func (t *Tracker) countSlowViewerAudiences() map[string]int {
+	audiences := map[string]int{}
+	for _, name := range t.slowViewerStreams {
+		if viewerCount := t.streams.Get(name).ViewerCount; viewerCount > 0 {
+			audiences[name] = viewerCount
+		}
+	}
+	for _, session := range t.loads.all {
+		if late := session.Report.Late; late != nil {
+			for _, name := range late.SlowStreams {
+				audiences[name] = t.streams.Get(name).ViewerCount
+			}
+		}
+	}
+	return audiences
+}
+
+// listMostWatched returns up to maxLadderStreamCount streams, in name order.
+func listMostWatched(audiences map[string]int) []string {
+	names := slices.SortedFunc(maps.Keys(audiences), func(a, b string) int {
+		return cmp.Or(cmp.Compare(audiences[b], audiences[a]), cmp.Compare(a, b))
+	})
+	names = names[:min(len(names), maxLadderStreamCount)]
+	slices.Sort(names)
+	return names
 }

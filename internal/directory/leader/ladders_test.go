@@ -37,3 +37,27 @@ func TestHotAndAnnouncedStreamsNeedLadders(t *testing.T) {
 		}
 	}
 }
+
+func TestStreamWithASlowViewerIsNamedWhileItIsWatched(t *testing.T) {
+	f := newFleet(2)
+	f.runFor(time.Second, f.ids)
+	watched := []topology.StreamReport{{Stream: "other", Viewers: 1}, {Stream: "shop", Viewers: 1}}
+	for step, test := range []struct {
+		report   topology.Report
+		expected []string
+	}{
+		{topology.Report{Streams: watched}, nil},
+		{topology.Report{Streams: watched, Late: &topology.LateReport{SlowStreams: []string{"shop"}}}, []string{"shop"}},
+		{topology.Report{Streams: watched}, []string{"shop"}},
+		{topology.Report{Streams: watched[:1]}, nil},
+	} {
+		f.tracker.RecordHeartbeat(f.state.Nodes["r0"], 0, test.report, true, f.now)
+		f.tracker.UpdateLadderStreams(f.state, time.Time{})
+		heartbeat := protocol.Heartbeat{NodeID: "r1", BootID: 1, Report: topology.Report{CanTranscode: true}}
+		reply, err := f.tracker.AnswerHeartbeat(f.state, topology.RoleRelay, &heartbeat, f.now)
+		if err != nil || !slices.Equal(reply.SlowViewerStreams, test.expected) || len(reply.LadderStreams) > 0 {
+			t.Errorf("step %d: %q, hot streams %q and error %v, expected %q alone",
+				step, reply.SlowViewerStreams, reply.LadderStreams, err, test.expected)
+		}
+	}
+}

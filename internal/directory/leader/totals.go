@@ -104,6 +104,7 @@ func (t *Tracker) sumNextStream(change *reportChange) {
 	total.ParentRate += added.ParentRate - removed.ParentRate
 	total.OriginCount += added.OriginCount - removed.OriginCount
 	total.InterruptedCount += added.InterruptedCount - removed.InterruptedCount
+	total.LateCount += added.LateCount - removed.LateCount
 	total.SlowCount += added.SlowCount - removed.SlowCount
 	total.QueuedCount += added.QueuedCount - removed.QueuedCount
 	if added.epoch != 0 && added.epoch >= total.epoch {
@@ -155,6 +156,9 @@ func convertReport(report *topology.StreamReport, isOrigin bool) StreamTotal {
 			share.QueuedCount = 1
 		} else if report.Ingest != nil && report.Ingest.SlowSpeed > 0 {
 			share.SlowCount = 1
+		}
+		if ingest := report.Ingest; ingest != nil && (ingest.IsLate || ingest.SilenceMillis > 0 || ingest.SlowSpeed > 0) {
+			share.LateCount = 1
 		}
 	} else if report.Epoch != 0 {
 		share.OriginCount, share.epoch, share.Bitrates = 1, report.Epoch, report.Bitrates

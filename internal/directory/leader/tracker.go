@@ -88,6 +88,8 @@ type StreamTotal struct {
 	QueuedCount int
 	// SlowCount is the number of gateways at which its input falls behind real time.
 	SlowCount int
+	// LateCount is the number of gateways at which its broadcaster is late, silent or slow.
+	LateCount int
 	// Bitrates are those of the highest epoch that an origin has reported.
 	Bitrates topology.BitrateRange
 
@@ -126,14 +128,15 @@ type Tracker struct {
 	// reportChanges wait to be added to streams, oldest first.
 	reportChanges []reportChange
 
-	cues           CueBoard
-	ladderStreams  []string
-	showTimers     map[string]showTimer // owned by PlanShows
-	showScan       showScan             // likewise
-	inputlessShows map[int][]string     // by shard; replaced by PlanShows
-	eventSaver     eventSaver
-	deltas         deltaCache
-	nextCapacityIn time.Duration
+	cues              CueBoard
+	ladderStreams     []string
+	slowViewerStreams []string
+	showTimers        map[string]showTimer // owned by PlanShows
+	showScan          showScan             // likewise
+	inputlessShows    map[int][]string     // by shard; replaced by PlanShows
+	eventSaver        eventSaver
+	deltas            deltaCache
+	nextCapacityIn    time.Duration
 }
 
 // NewTracker returns a tracker for which every node that is alive has a new lease.

@@ -103,6 +103,8 @@ type HeartbeatReply struct {
 	InputlessShows []string `json:"inputless_shows,omitempty"`
 	// LadderStreams are the hot and announced streams in name order, for a relay that has encoders or can transcode.
 	LadderStreams []string `json:"ladder_streams,omitempty"`
+	// SlowViewerStreams accompanies them. Each has had a viewer that needs a lower rendition, and is still watched.
+	SlowViewerStreams []string `json:"slow_viewer_streams,omitempty"`
 	// Cues has, for each stream of a gateway, the cues after its topology.IngestReport.CueID.
 	Cues map[string][]cue.Cue `json:"cues,omitempty"`
 }

@@ -116,9 +116,15 @@ func (l *nodeLink) start(hello linkHello) {
 			l.HandleClose(err)
 			return
 		}
-		l.pending = l.health.AppendHeartbeat(l.preparePending(), now, l.options.NewHeartbeat(l.backlog))
-		l.markDue()
+		l.SendHeartbeat()
 	})
+}
+
+func (l *nodeLink) SendHeartbeat() {
+	if !l.isClosed {
+		l.pending = l.health.AppendHeartbeat(l.preparePending(), l.getClock(), l.options.NewHeartbeat(l.backlog))
+		l.markDue()
+	}
 }
 
 func (l *nodeLink) Receive(message model.Message) {

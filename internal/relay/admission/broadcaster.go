@@ -103,7 +103,7 @@ func (c *Controller) CountEncoders(stream string) int {
 	return c.ledger.CountEncoders(stream)
 }
 
-// defaultTranscodeShare of the relay's cores replaces a maxCores of 0.
+// defaultTranscodeShare of the relay's cores is the default of GetTranscodeLimit.
 const defaultTranscodeShare = 0.5
 
 // AdmitTranscode opens the entry of a transcode that needs cores, if all transcodes then hold at most maxCores.
@@ -111,13 +111,19 @@ const defaultTranscodeShare = 0.5
 func (c *Controller) AdmitTranscode(now time.Time, cores, replacedCores, maxCores float64) (release func(), err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	maxCores = cmp.Or(maxCores, defaultTranscodeShare*c.ledger.GetCoreLimit())
 	free := min(c.ledger.GetFreeCores(ledger.PriorityOptional), maxCores-c.ledger.GetTotal(ledger.KindTranscode).Cores)
 	if cores > max(free, replacedCores) {
 		return nil, fmt.Errorf("transcoding needs %.2f cores, and %.2f are free for it", cores, max(free, 0))
 	}
 	entry := c.ledger.Open(now, "", ledger.Cost{Kind: ledger.KindTranscode, Cores: cores})
 	return func() { c.Release(entry) }, nil
+}
+
+// GetTranscodeLimit returns configuredCores, or the default if that is 0.
+func (c *Controller) GetTranscodeLimit(configuredCores float64) float64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return cmp.Or(configuredCores, defaultTranscodeShare*c.ledger.GetCoreLimit())
 }
 
 // AdmitSubscription reports whether another relay may subscribe; call SetSubscriptions first. That duty outranks the

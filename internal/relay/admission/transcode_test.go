@@ -14,7 +14,7 @@ func TestTranscodesAndViewersShareTheCores(t *testing.T) {
 	c.tick()
 	checkAdmission := func(cores, replacedCores, maxCores float64, isExpected bool) (release func()) {
 		t.Helper()
-		release, err := relay.AdmitTranscode(c.now, cores, replacedCores, maxCores)
+		release, err := relay.AdmitTranscode(c.now, cores, replacedCores, relay.GetTranscodeLimit(maxCores))
 		if (err == nil) != isExpected {
 			t.Fatalf("got error %v, expected admission %v", err, isExpected)
 		}

@@ -50,6 +50,7 @@ type Duties struct {
 		SetView(*topology.View)
 		Observe(upstream.Observations)
 		IsIsolated() bool
+		AreLinksClear() bool
 		DeclinesMoves() bool
 		ListUnhealthySources() []string
 		SetDemotedIDs(map[string]bool)
@@ -82,8 +83,9 @@ type Core struct {
 	loads *topology.Loads
 	state topology.NodeState
 
-	linkRate float64
-	timedOut timedOutBroadcasters
+	linkRate    float64
+	timedOut    timedOutBroadcasters
+	lateViewers lateViewerMeter
 
 	tickCount     int
 	overloadedAt  time.Time
@@ -148,8 +150,8 @@ func (c *Core) GetReport(now time.Time, includeStreams bool) topology.Report {
 	clusterTime, isSynchronized := c.Clock.Read(now)
 	report := topology.Report{
 		Subscriptions: c.Parent.GetLoad().Subscriptions, AckBacklog: counts.AckBacklog,
-		DeliveryDelay: time.Duration(c.deliveryDelay.Load()),
-		ClusterTime:   clusterTime.UnixMilli(), IsClockSynchronized: isSynchronized,
+		DeliveryDelay: time.Duration(c.deliveryDelay.Load()), Late: c.lateViewers.report.Load(),
+		ClusterTime: clusterTime.UnixMilli(), IsClockSynchronized: isSynchronized,
 	}
 	c.Admission.FillReport(&report)
 	report.QueuedBroadcasters += counts.QueuedByOrigins

@@ -91,6 +91,7 @@ func (testParent) AreMostPeersAfterCut() bool                        { return fa
 func (testParent) ListQueueShares() []float64                        { return nil }
 func (testGateway) JudgeInput(time.Time) bool                        { return false }
 func (testUpstream) Observe(upstream.Observations)                   {}
+func (testUpstream) AreLinksClear() bool                             { return false }
 func (testUpstream) SetView(*topology.View)                          {}
 func (testUpstream) ListUnhealthySources() []string                  { return nil }
 func (testUpstream) SetDemotedIDs(map[string]bool)                   {}

@@ -23,8 +23,8 @@ func (c *Core) getIncreaseExcess(load live.Load) float64 {
 }
 
 // observeUpstream tells the router what the other duties know.
-func (c *Core) observeUpstream(now time.Time) {
-	observed := upstream.Observations{IsIngestLate: c.Gateway.JudgeInput(now)}
+func (c *Core) observeUpstream(now time.Time, isLinkSuspect bool) {
+	observed := upstream.Observations{IsIngestLate: c.Gateway.JudgeInput(now), IsEgressSuspect: isLinkSuspect}
 	heardCount, silentCount := c.Parent.CountSubscribers()
 	observed.SubscriberCount, observed.AreSubscribersSilent = heardCount, silentCount > max(heardCount, 1)
 	if observed.AreSubscribersSilent {

@@ -42,7 +42,8 @@ func (c *Core) Tick(now time.Time, observed *Observations) ledger.Estimates {
 	}
 	c.Parent.ShedIncreases(c.getIncreaseExcess)
 	estimates := c.updateEstimates(now, observed)
-	c.observeUpstream(now)
+	c.observeUpstream(now, estimates.IsLinkSuspect)
+	c.countLateViewers(now, observed)
 	// The other relays are told at once to stop, or start, sending clients here.
 	if isFaultRecent := c.updateFault(now); c.updateOverload(now, &estimates, observed) || isFaultRecent {
 		c.ReportNow()
@@ -73,12 +74,14 @@ func (c *Core) updateEstimates(now time.Time, observed *Observations) ledger.Est
 	c.Admission.ObserveConnections(now, observed.Connections)
 	estimates := c.Admission.Tick(now, &ledger.Evidence{
 		Delivery: observed.Delivery, Resources: observed.Resources,
-		IsIsolated: c.Upstream.IsIsolated() || c.Parent.IsLateAtMostPeers(),
+		IsIsolated:    c.Upstream.IsIsolated() || c.Parent.IsLateAtMostPeers(),
+		AreLinksClear: c.Upstream.AreLinksClear(),
 	})
 	c.Limiter.SetRate(estimates.PacingRate)
 	if mbps := estimates.LinkRate * 8 / 1e6; estimates.LinkRate < c.linkRate {
 		reservedMbps := c.Admission.GetReserved() * 8 / 1e6
-		c.Logger.Warn("link delivers less than is reserved", "mbps", mbps, "reserved_mbps", reservedMbps)
+		c.Logger.Warn("link delivers less than is reserved", "mbps", mbps, "reserved_mbps", reservedMbps,
+			"has_queue", !c.Upstream.AreLinksClear())
 	} else if estimates.LinkRate > c.linkRate && estimates.LinkRate == c.Self.EgressRate {
 		c.Logger.Info("link rate restored", "mbps", mbps)
 	}

@@ -74,6 +74,7 @@ type fakeSocket struct {
 	input, output bytes.Buffer
 	unsent        []byte
 	room, backlog int
+	busyTime      time.Duration
 	writeCount    int
 	pacingRate    float64 // 0 if it is not paced
 
@@ -134,7 +135,7 @@ func (s *fakeSocket) IsPacedBelow(rate float64) bool { return s.pacingRate > 0 &
 
 func (s *fakeSocket) GetUnsentSize() int         { return len(s.unsent) }
 func (s *fakeSocket) GetBacklog() int            { return s.backlog }
-func (s *fakeSocket) GetBusyTime() time.Duration { return 0 }
+func (s *fakeSocket) GetBusyTime() time.Duration { return s.busyTime }
 func (s *fakeSocket) IsPeerUnreachable() bool    { return false }
 func (s *fakeSocket) IsReceiverFull() bool       { return false }
 func (s *fakeSocket) TuneForLongPath()           { s.isTuned = true }

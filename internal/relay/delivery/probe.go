@@ -53,6 +53,8 @@ type probe struct {
 	hasParts                     bool
 	isMarked                     bool // the next write completes a segment
 
+	slowPath slowPathMeter
+
 	network   uint64 // see ledger.HashNetwork
 	path      ledger.PathMonitor
 	arrivedAt time.Time // of the latest segment, at this relay
@@ -61,6 +63,7 @@ type probe struct {
 
 // Media describes live media to the connection's probe.
 type Media struct {
+	Stream string
 	// Size may be 0 for a later part of a segment, since the first one with its keyframe needs the highest rate.
 	Size        int
 	IsPart      bool
@@ -83,7 +86,7 @@ func (x *Exchange) MarkMedia(media Media) {
 		p.burstAt = now
 	}
 	p.arrivedAt = media.ArrivedAt
-	p.isMarked = true
+	p.isMarked, p.slowPath.stream = true, media.Stream
 	p.path.RecordSegment()
 }
 
@@ -93,7 +96,9 @@ func (x *Exchange) markResponse(isLastPiece bool) {
 	isPart := x.class == ClassPart
 	endsSegment := isLastPiece && (!isPart || c.worker.now.Sub(c.probe.segmentAt) >= partsSampleTime)
 	requestedAt := x.deadline.Add(-slackByClass[x.class])
-	x.MarkMedia(Media{Size: len(x.body), IsPart: isPart, EndsSegment: endsSegment, ArrivedAt: requestedAt})
+	x.MarkMedia(Media{
+		Stream: x.getStream(), Size: len(x.body), IsPart: isPart, EndsSegment: endsSegment, ArrivedAt: requestedAt,
+	})
 }
 
 // recordSegment follows the write that completes a segment.
@@ -221,11 +226,13 @@ func (c *Connection) sampleLateness(backlog int, now time.Time) {
 	p.segmentSize = 0
 	p.isSampled = true
 	isImpaired := p.path.Observe(now, c.socket.GetBusyTime(), float64(p.lateness-previous), p.lateness == 1)
+	c.recordSlowPath(now)
 	isHeldByReceiver := (backlog > 0 || c.isBlocked) && c.isReceiverFull()
 	if isFirst || isHeldByReceiver || now.Sub(p.burstAt) < burstSettleTime {
 		return
 	}
 	evidence.AddPathSample(p.network, isImpaired, float64(p.lateness))
+	evidence.AddProof(p.path.RecordLateness(float64(p.lateness)))
 	evidence.AddDeliveryTime(p.path.GetDeliveryTime(), p.hasParts)
 	if backlog == 0 {
 		evidence.AddSample(0, float64(-previous))

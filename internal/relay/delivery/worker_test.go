@@ -134,6 +134,35 @@ func TestEveryKindOfMediaGivesEvidenceAndGetsBBR(t *testing.T) {
 	}
 }
 
+func TestPathIsSlowOnlyIfSegmentsKeepTakingLongerThanTheyLast(t *testing.T) {
+	const fast, slow = 600 * time.Millisecond, 1500 * time.Millisecond
+	for name, test := range map[string]struct {
+		deliveryTimes []time.Duration
+		isSlow        bool
+	}{
+		"a long path":  {[]time.Duration{fast, fast, fast, fast, fast, fast}, false},
+		"one stall":    {[]time.Duration{fast, fast, slow, fast, fast, fast}, false},
+		"a narrow one": {[]time.Duration{slow, slow, slow, slow, slow, slow}, true},
+	} {
+		r := newVirtualRelay(t, nil)
+		c := r.addHTTP2Client(1 << 30)
+		c.addWindow(0, 1<<30)
+		for index, deliveryTime := range test.deliveryTimes {
+			c.writeRequest("/v1/streams/shop/segment", true)
+			c.exchangeFrames()
+			r.Do(func() { r.pending[index].Respond(newSizedResponse(10_000), ClassSegment) })
+			r.run(0)
+			c.backlog = 10_000
+			r.run(deliveryTime)
+			c.backlog, c.busyTime = 0, c.busyTime+deliveryTime
+			r.run(max(time.Second-deliveryTime, 0))
+		}
+		if slowTimes := r.TakeEvidence().SlowTimes; slowTimes["shop"] >= 3*slow != test.isSlow || len(slowTimes) > 0 != test.isSlow {
+			t.Errorf("%s: the slow times are %v, expected isSlow = %v", name, slowTimes, test.isSlow)
+		}
+	}
+}
+
 func TestOverdueSegmentsLeaveOldestFirst(t *testing.T) {
 	const size, rate = 2000, 10_000
 	r := newBusyRelay(t, rate)

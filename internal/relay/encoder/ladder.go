@@ -41,6 +41,8 @@ type ladderStage struct {
 	isRequested bool
 	requestedAt time.Time
 
+	isSpare bool // the latest demand was demandSpare
+
 	demandedUntil, usefulAt, retryAt time.Duration
 	layoutDeadline                   time.Time
 	problem                          error
@@ -49,6 +51,9 @@ type ladderStage struct {
 var errLadderRefused = errors.New("the cluster did not admit the renditions")
 
 func (s *ladderStage) setProblem(err error) {
+	if s.isSpare && !s.isOnAir { // nobody is promised such a ladder
+		err = nil
+	}
 	if fmt.Sprint(err) == fmt.Sprint(s.problem) {
 		return
 	} else if err != nil && s.problem == nil {
@@ -61,7 +66,11 @@ func (s *ladderStage) setProblem(err error) {
 // extendChunk adds the transcoded parts to chunk while the ladder is on air, and starts, switches and stops that ladder.
 func (s *ladderStage) extendChunk(chunk *broadcasting.Input) {
 	now, ladders := chunk.StartTime, s.options.Ladders
-	isDemanded := ladders.IsDemanded(s.options.Publisher.Stream)
+	demand, mustYield := ladders.getDemand(s.options.Publisher.Stream, time.Now())
+	isDemanded := demand != demandNone
+	if isDemanded {
+		s.isSpare = demand == demandSpare
+	}
 	isNeeded := isDemanded && len(chunk.Layout.Renditions) == 1 && chunk.Layout.Renditions[0].Width > 0
 	if !isNeeded && !s.isOnAir && s.problem != nil {
 		s.setProblem(nil)
@@ -74,6 +83,8 @@ func (s *ladderStage) extendChunk(chunk *broadcasting.Input) {
 	}
 	if isDemanded {
 		s.demandedUntil = now + idleTimeout
+	} else if mustYield && s.isSpare && s.job != nil {
+		s.demandedUntil = 0
 	}
 	if s.isOnAir && s.ladder.layout == s.machine.GetRefusedLayout() {
 		s.ladder, s.isOnAir = nil, false
@@ -124,7 +135,7 @@ func (s *ladderStage) startJob(chunk *broadcasting.Input) {
 	}
 	var job *transcode.Job
 	if err == nil {
-		job, err = s.options.Ladders.Pool.StartJob(&s.source, plan, chunk.StartTime, s.job, s.logger)
+		job, err = s.options.Ladders.startJob(s, plan, chunk.StartTime)
 	}
 	if err != nil {
 		s.stopJob()

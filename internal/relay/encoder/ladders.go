@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/vokalo-live/vokalo/internal/media"
 	"github.com/vokalo-live/vokalo/internal/media/transcode"
@@ -19,9 +21,54 @@ type Ladders struct {
 	Unavailable error
 	// IsDemanded reports whether a stream should have a ladder now. It must be safe for concurrent use.
 	IsDemanded func(stream string) bool
+	// A stream that only HasSlowViewer gets a ladder if SparePool has the CPU, and loses it to a stream that IsDemanded.
+	// Both may be nil.
+	HasSlowViewer func(stream string) bool
+	SparePool     *transcode.Pool
+
+	shortAt atomic.Pointer[time.Time] // when a required ladder last found no CPU
 
 	mutex    sync.Mutex
 	problems map[*ladderStage]string
+}
+
+// spareYieldTime, after a demanded ladder has found no CPU, covers its next attempt.
+const spareYieldTime = 2 * retryDelay
+
+// ladderDemand is why a stream should have a ladder.
+type ladderDemand uint8
+
+const (
+	demandNone ladderDemand = iota
+	demandSpare
+	demandRequired
+)
+
+// getDemand also reports whether a ladder that is not required must stop, to free its CPU.
+func (l *Ladders) getDemand(stream string, now time.Time) (demand ladderDemand, mustYield bool) {
+	if l.IsDemanded(stream) {
+		return demandRequired, false
+	}
+	if shortAt := l.shortAt.Load(); shortAt != nil && now.Sub(*shortAt) < spareYieldTime {
+		return demandNone, true
+	}
+	if l.SparePool != nil && l.HasSlowViewer(stream) {
+		return demandSpare, false
+	}
+	return demandNone, false
+}
+
+// startJob starts the job of stage, in place of its present one.
+func (l *Ladders) startJob(stage *ladderStage, plan transcode.Plan, decodeTime time.Duration) (*transcode.Job, error) {
+	pool := l.Pool
+	if stage.isSpare {
+		pool = l.SparePool
+	}
+	job, err := pool.StartJob(&stage.source, plan, decodeTime, stage.job, stage.logger)
+	if err != nil && !stage.isSpare {
+		l.shortAt.Store(new(time.Now()))
+	}
+	return job, err
 }
 
 // ListProblems says, for each input that should have a ladder and has none, why not.

@@ -190,6 +190,7 @@ func (w *Worker) advanceViewer(v *Viewer, next step, endPart, size int, now time
 	}
 	v.exchange.MarkMedia(delivery.Media{
 		Size: size, IsPart: v.cursor.hasParts, EndsSegment: isComplete, ArrivedAt: next.entry.ArrivedAt,
+		Stream: v.feed.name,
 	})
 	if isComplete {
 		w.totals.SegmentCount++

@@ -16,6 +16,8 @@ const (
 	impairmentTime = 4 * time.Second
 	impairedDelay  = 120 * time.Millisecond
 	impairedGrowth = 0.05
+	// A path is proven once it has delivered provenSampleCount segments in a row on time.
+	provenSampleCount = 3
 	// The busy time of parts is the sum of ten shorter waits. Divided by this, it reacts to a queue as a whole
 	// segment's does.
 	partsDeliveryDivisor = 3
@@ -40,6 +42,7 @@ type PathMonitor struct {
 	usualBusyTime  time.Duration // per segment
 	deliveryTime   time.Duration // busy time per segment between the latest two calls of Observe
 	segmentCount   int32         // since the latest Observe
+	onTimeCount    uint8         // of the latest samples; it stays at provenSampleCount
 	hasObservation bool
 }
 
@@ -61,6 +64,18 @@ func (p *PathMonitor) Observe(now time.Time, busyTime time.Duration, growth floa
 	return now.Sub(p.impairedAt) < impairmentTime
 }
 
+// RecordLateness takes that of Delivery.AddSample, and reports whether the path is proven; see provenSampleCount.
+func (p *PathMonitor) RecordLateness(lateness float64) (isProven bool) {
+	switch {
+	case p.onTimeCount == provenSampleCount:
+	case lateness > 0:
+		p.onTimeCount = 0
+	default:
+		p.onTimeCount++
+	}
+	return p.onTimeCount == provenSampleCount
+}
+
 // GetDeliveryTime returns how long a segment stayed unacknowledged, as of the latest Observe.
 func (p *PathMonitor) GetDeliveryTime() time.Duration { return p.deliveryTime }
 
@@ -74,10 +89,15 @@ type Delivery struct {
 	networks     [networkBucketCount]struct{ sampleCount, impairedCount float32 }
 	pathLateness float64
 
+	// Sums of AddProof.
+	proofCount, provenCount float64
+
 	// Sums of AddDeliveryTime, in seconds and samples.
 	deliveryTime, deliveryCount float64
 
 	WriteLag time.Duration // longest wait of a segment for its turn
+	// SlowTimes sums, for each stream, the time for which its viewers' paths were too slow for their renditions.
+	SlowTimes map[string]time.Duration
 }
 
 // AddSample records the share of a segment that was undelivered a fixed time
@@ -99,6 +119,15 @@ func (d *Delivery) AddPathSample(network uint64, isImpaired bool, lateness float
 	d.pathLateness += lateness
 }
 
+// AddProof records a result of PathMonitor.RecordLateness.
+func (d *Delivery) AddProof(isProven bool) {
+	if d.proofCount++; isProven {
+		d.provenCount++
+	}
+}
+
+func (d *Delivery) getProvenShare() float64 { return d.provenCount / max(d.proofCount, 1) }
+
 // AddDeliveryTime records a result of PathMonitor.GetDeliveryTime for a viewer that is sent parts or whole segments.
 func (d *Delivery) AddDeliveryTime(deliveryTime time.Duration, hasParts bool) {
 	if hasParts {
@@ -109,7 +138,20 @@ func (d *Delivery) AddDeliveryTime(deliveryTime time.Duration, hasParts bool) {
 }
 
 // Add merges other into d.
-func (d *Delivery) Add(other Delivery) { d.addScaled(&other, 1) }
+func (d *Delivery) Add(other Delivery) {
+	d.addScaled(&other, 1)
+	for stream, slowTime := range other.SlowTimes {
+		d.AddSlowTime(stream, slowTime)
+	}
+}
+
+// AddSlowTime adds to SlowTimes.
+func (d *Delivery) AddSlowTime(stream string, slowTime time.Duration) {
+	if d.SlowTimes == nil {
+		d.SlowTimes = map[string]time.Duration{}
+	}
+	d.SlowTimes[stream] += slowTime
+}
 
 func (d *Delivery) addScaled(other *Delivery, weight float64) {
 	d.SampleCount += weight * other.SampleCount
@@ -117,6 +159,8 @@ func (d *Delivery) addScaled(other *Delivery, weight float64) {
 	d.Growth += weight * other.Growth
 	d.SquaredGrowth += weight * other.SquaredGrowth
 	d.pathLateness += weight * other.pathLateness
+	d.proofCount += weight * other.proofCount
+	d.provenCount += weight * other.provenCount
 	d.deliveryTime += weight * other.deliveryTime
 	d.deliveryCount += weight * other.deliveryCount
 	for index, bucket := range other.networks {

@@ -22,6 +22,11 @@ const (
 	minImpairedShare = 0.65
 	// Fewer than minViewerCount viewers can all have slow paths of their own, however many samples they give.
 	minViewerCount = 4
+	// While the node links show no queue, the viewers' paths or a late broadcaster are the likelier cause. But a fair
+	// queue lets heartbeats pass, so the link is still cut once paths that used to keep up are behind for declineTime.
+	declineTime = 5 * time.Second
+	// The link is suspect for impairmentTime after suspectShare of one tick's paths were impaired. That precedes a cut.
+	suspectShare = 0.25
 	// A cut keeps catchUpFactor of the rate that was delivered, so that the backlog drains.
 	catchUpFactor = 0.85
 
@@ -41,6 +46,7 @@ const (
 type linkEvidence struct {
 	Delivery
 	isIsolated    bool
+	areLinksClear bool // see Evidence
 	hasFewViewers bool // see minViewerCount
 	// isVoid says that the process was paused or short of CPU, which makes viewers and peers late on any link.
 	isVoid               bool
@@ -54,7 +60,8 @@ type linkEstimator struct {
 
 	accumulated              Delivery
 	ignoreUntil, congestedAt time.Time
-	cutAt                    time.Time
+	cutAt, suspectAt         time.Time
+	declinedAt               time.Time // see declineTime; zero while there is no decline
 	probe                    linkProbe
 	step                     float64 // of the next raise
 }
@@ -65,11 +72,14 @@ func newLinkEstimator(configuredRate float64) *linkEstimator {
 
 // observe returns the rate to admit by, and sets the pacing rate.
 func (e *linkEstimator) observe(now time.Time, evidence *linkEvidence) float64 {
+	if impairedShare, deliveredShare := evidence.summarizePaths(); impairedShare >= suspectShare && deliveredShare < 1 {
+		e.suspectAt = now
+	}
 	if evidence.isVoid {
 		e.ignoreUntil = now.Add(timing.SteadyTime)
 	}
 	if now.Before(e.ignoreUntil) {
-		e.accumulated, e.congestedAt = Delivery{}, time.Time{}
+		e.accumulated, e.congestedAt, e.declinedAt = Delivery{}, time.Time{}, time.Time{}
 		e.probe.startRound(now)
 	} else if keptShare := e.judgeDelivery(now, evidence); keptShare < 1 {
 		e.rate = max(keptShare*min(evidence.reserved/FillShare, e.rate), minLinkRateShare*e.configuredRate)
@@ -130,7 +140,14 @@ func (e *linkEstimator) judgeDelivery(now time.Time, evidence *linkEvidence) flo
 	}
 	// Lateness grows at once, and may have stopped growing by the time that most paths have been impaired.
 	isFallingBehind := now.Sub(e.congestedAt) < impairmentTime
-	if evidence.hasFewViewers || impairedShare < minImpairedShare || !isFallingBehind || deliveredShare > 1-congestedGrowth {
+	isShort := impairedShare >= minImpairedShare && isFallingBehind && deliveredShare <= 1-congestedGrowth
+	if !isShort || seen.getProvenShare() < minImpairedShare {
+		e.declinedAt = time.Time{}
+	} else if e.declinedAt.IsZero() {
+		e.declinedAt = now
+	}
+	hasDeclined := !e.declinedAt.IsZero() && now.Sub(e.declinedAt) >= declineTime
+	if !isShort || evidence.hasFewViewers || evidence.areLinksClear && !hasDeclined {
 		return 1
 	}
 	return catchUpFactor * deliveredShare

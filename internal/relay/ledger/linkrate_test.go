@@ -53,6 +53,7 @@ func (l *testLink) run(duration time.Duration, getLateness func(viewer int) floa
 			v.path.RecordSegment()
 			evidence.AddPathSample(v.network, v.path.Observe(l.now, v.busyTime, lateness-v.lateness, lateness == 1), lateness)
 			evidence.AddSample(lateness, lateness-v.lateness)
+			evidence.AddProof(v.path.RecordLateness(lateness))
 			evidence.AddDeliveryTime(v.path.GetDeliveryTime(), false)
 			v.lateness = lateness
 		}
@@ -135,6 +136,38 @@ func TestLateViewersCountOnlyAsEvidenceAboutTheLink(t *testing.T) {
 		if rate := l.run(5*time.Second, func(int) float64 { return 1 }); rate < testRate != test.expectedCut {
 			t.Errorf("%s: rate = %.0f of %.0f", name, rate, testRate)
 		}
+	}
+}
+
+func TestLateViewersDoNotCutALinkThatHasNoQueue(t *testing.T) {
+	always, never := func(int) float64 { return 1 }, func(int) float64 { return 0 }
+	for _, areLinksClear := range []bool{true, false} {
+		l := newTestLink(getOwnNetwork)
+		l.evidence.areLinksClear = areLinksClear
+		lowestRate := testRate
+		for range 10 { // a broadcaster stalls, and catches up
+			lowestRate = min(lowestRate, l.run(3*time.Second, always), l.run(2*time.Second, never))
+		}
+		if isCut := lowestRate < testRate; isCut == areLinksClear {
+			t.Errorf("a late broadcaster: rate = %.0f with areLinksClear = %v", lowestRate, areLinksClear)
+		}
+
+		l = newTestLink(getOwnNetwork)
+		l.evidence.areLinksClear = areLinksClear
+		for index := range l.viewers {
+			l.viewers[index].path = PathMonitor{}
+		}
+		if rate := l.run(time.Minute, always); rate < testRate == areLinksClear {
+			t.Errorf("viewers that never kept up: rate = %.0f with areLinksClear = %v", rate, areLinksClear)
+		}
+	}
+}
+
+func TestLinkWithAFairQueueIsCutOnceProvenPathsStayBehind(t *testing.T) {
+	l := newTestLink(getOwnNetwork)
+	l.evidence.areLinksClear = true
+	if rate := l.run(declineTime+2*time.Second, func(int) float64 { return 0.8 }); rate > 0.3*testRate {
+		t.Errorf("rate = %.0f on a link that delivers a fifth of %.0f", rate, testReserved)
 	}
 }
 

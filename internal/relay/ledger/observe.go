@@ -35,15 +35,19 @@ type Evidence struct {
 	Resources resource.Sample // the zero value for a relay that only its link limits
 	// IsIsolated says that the relay reaches no upstream, or that most of its subscribers hear it late.
 	IsIsolated bool
+	// AreLinksClear says that the relay's heartbeats meet no standing queue or heavy loss, which a full link would give them.
+	AreLinksClear bool
 }
 
 // Estimates are the result of Ledger.Observe.
 type Estimates struct {
 	LinkRate, PacingRate float64
-	Usage                resource.Usage
-	Cores                float64 // that the relay can count on
-	IntakeCores          float64 // of which handshakes and refusals may use what is left
-	RefusalCores         float64 // for which retry hints are sized; less than IntakeCores on a shared host
+	// IsLinkSuspect asks for a prompt Evidence.AreLinksClear, since viewers are late.
+	IsLinkSuspect bool
+	Usage         resource.Usage
+	Cores         float64 // that the relay can count on
+	IntakeCores   float64 // of which handshakes and refusals may use what is left
+	RefusalCores  float64 // for which retry hints are sized; less than IntakeCores on a shared host
 }
 
 // Observe updates the estimate of each resource.
@@ -71,9 +75,11 @@ func (l *Ledger) Observe(now time.Time, evidence *Evidence) Estimates {
 	viewers := l.GetViewerTotal()
 	estimates.LinkRate = l.link.observe(now, &linkEvidence{
 		Delivery: evidence.Delivery, isIsolated: evidence.IsIsolated, isVoid: isTickLate || l.isShortOfCPU,
-		reserved: l.GetReserved(), viewerRate: viewers.Rate, hasFewViewers: viewers.Count < minViewerCount,
+		areLinksClear: evidence.AreLinksClear,
+		reserved:      l.GetReserved(), viewerRate: viewers.Rate, hasFewViewers: viewers.Count < minViewerCount,
 	})
 	estimates.PacingRate = l.link.pacingRate
+	estimates.IsLinkSuspect = viewers.Count >= minViewerCount && now.Sub(l.link.suspectAt) < impairmentTime
 	return estimates
 }
 

@@ -85,6 +85,8 @@ func (p *pipe) Send(message wire.Message) {
 	p.up = append(p.up, queuedFrame{message.AppendFrame(nil), p.server.now})
 }
 func (p *pipe) GetStaleness() time.Duration { return max(p.staleness, p.server.now.Sub(p.heardAt)) }
+func (*pipe) SendHeartbeat()                {}
+
 func (p *pipe) GetPeerState() link.PeerState {
 	state := link.PeerState{HasHeartbeat: true, Silence: p.server.now.Sub(p.heardAt), Staleness: p.GetStaleness()}
 	if !p.server.isPreviousRelease {

@@ -82,6 +82,7 @@ type Router struct {
 	standIns         standIns
 	witnesses        witnesses
 	observed         Observations
+	egress           egressProbe
 	cutOff           cutOff
 	rankedAt         time.Time
 	hallOutages      [topology.MaxShardCount]outage // no source reaches that shard

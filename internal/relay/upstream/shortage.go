@@ -36,6 +36,8 @@ type Observations struct {
 	// AreSubscribersSilent: most subscribing relays, and several, are not heard. SubscriberCount are heard.
 	AreSubscribersSilent bool
 	SubscriberCount      int
+	// IsEgressSuspect is ledger.Estimates.IsLinkSuspect.
+	IsEgressSuspect bool
 	// IsIngestLate is link.ConditionIngestLate.
 	IsIngestLate bool
 	// SiteConditions has link.ConditionSiteLimited and link.ConditionSiteShort.

@@ -27,6 +27,7 @@ type Link interface {
 	Send(wire.Message)
 	GetStaleness() time.Duration
 	GetPeerState() link.PeerState
+	SendHeartbeat()
 }
 
 // Source is a parent, an origin or a witness. Its unexported fields belong to the Router's owner.

@@ -17,6 +17,7 @@ type state struct {
 	unreachableShards uint64
 	isIsolated        bool
 	isCongested       bool
+	areLinksClear     bool
 	unhealthyIDs      []string
 	conditions        link.Conditions
 	isFaultShared     bool // see Router.isFaultShared
@@ -43,6 +44,7 @@ func (r *Router) publishState(now time.Time) {
 		isCutOff:       r.cutOff.isActive,
 		isCutEnding:    r.cutOff.isEnding(),
 		isIsolated:     true,
+		areLinksClear:  r.egress.update(now, r.sources, r.observed.IsEgressSuspect),
 		isFaultShared:  r.witnesses.isFaultShared,
 		isCongested:    r.recovery.isCongested,
 		acceptsStreams: r.acceptsStreams(now),

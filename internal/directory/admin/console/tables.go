@@ -47,6 +47,9 @@ func PrintStatus(output io.Writer, status admin.Status) {
 	if status.StalledViewerCount > 0 {
 		summary.addRow("Without video", fmt.Sprintf("%d viewers", status.StalledViewerCount))
 	}
+	for _, region := range status.LateViewers {
+		summary.addRow("Late viewers", formatText(region.String()))
+	}
 	if status.CDNViewerCount > 0 {
 		summary.addRow("On the CDN", fmt.Sprintf("about %d viewers", status.CDNViewerCount))
 	}

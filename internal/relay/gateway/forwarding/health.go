@@ -168,6 +168,7 @@ func (g *Gateway) ListIngests(now time.Time) map[string]*topology.IngestReport {
 		if s.receiver != nil && !s.receiver.meter.isStandby {
 			report := s.receiver.meter.getReport(now)
 			report.Epoch, report.AckBacklog = s.broadcast.Epoch, len(s.tracker.segments)
+			report.IsLate = s.receiver.isBroadcasterLate(now)
 			report.AcceptsCues, report.CueID = s.broadcast.Format == segment.FormatFMP4, s.cues.lastID
 			report.ReplacedCueID, report.EndedEpoch = s.cues.replacedID, s.cues.endedEpoch
 			reports[s.stream] = report

@@ -40,7 +40,8 @@ type receiver struct {
 	meter                      inputMeter
 	delay                      delayMeter
 	uplink                     uplinkMeter
-	isSkipping                 bool // the rest of the present segment; see isBacklogLocked
+	lateAt                     time.Time // see recordLateInput
+	isSkipping                 bool      // the rest of the present segment; see isBacklogLocked
 
 	chunk     segment.Chunk
 	forwarded forwardedChunk
@@ -129,6 +130,7 @@ func (r *receiver) handlePendingLocked(frame wire.Frame, now time.Time) error {
 			return fmt.Errorf("pending records name more than %d skipped segments on one connection", limit)
 		}
 		s.tracker.addSkipped(index)
+		r.recordLateInput(now)
 		s.wake()
 	}
 	for index := range pending.Abandoned.All {
@@ -167,6 +169,9 @@ func (r *receiver) handleChunkLocked(frame wire.Frame, now time.Time) error {
 	}
 	r.measureDelay(now, chunk, prefix.Age)
 	r.uplink.addLiveChunk(now, &r.delay)
+	if prefix.Age+r.delay.delay > lateChunkAge {
+		r.recordLateInput(now)
+	}
 	r.meter.addChunk(chunk, s.broadcast.Format, now)
 	if s.cues.lastID != 0 {
 		s.cues.readChunk(chunk.Parts[0])
