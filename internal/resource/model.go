@@ -191,6 +191,9 @@ func (m *Model) learnCPU(latest cpuUse, weight float64) {
 // GetCores returns the cores that the process can count on, or 0 before the first Observe.
 func (m *Model) GetCores() float64 { return min(m.sample.CoreLimit, m.grantedCores, m.getSupply()) }
 
+// GetCoreLimit returns Sample.CoreLimit of the latest Observe.
+func (m *Model) GetCoreLimit() float64 { return m.sample.CoreLimit }
+
 func (m *Model) observeSupply(previous, current Sample, load *Load) {
 	seconds := current.At.Sub(previous.At).Seconds()
 	weight := 1 - math.Exp(-seconds/supplySmoothing.Seconds())
