@@ -24,6 +24,7 @@ type backlog struct {
 	link     Link
 	now      func() time.Time
 	sentSize *atomic.Int64 // if set, it counts the wire bytes of the deliveries
+	gate     *priorityGate // nil within the site
 	rate     atomic.Int64  // of the link's subscriptions
 
 	mutex      sync.Mutex // taken after a stream's mutex
@@ -38,6 +39,9 @@ type backlog struct {
 func (b *backlog) GetWindow() int {
 	return max(int(float64(b.rate.Load())*windowTime.Seconds()), minWindow)
 }
+
+// GetRate implements link.Backlog.
+func (b *backlog) GetRate() float64 { return float64(b.rate.Load()) }
 
 // GetDelay implements link.Backlog.
 func (b *backlog) GetDelay() time.Duration {
@@ -67,7 +71,7 @@ func (b *backlog) sendDelivery(f *flow, entry *Entry, firstPart, audience int, i
 	f.recordArrival(entry.Sequence, now)
 	if len(b.flows) == 0 {
 		b.lateSince = now
-		if b.hasRoomLocked(now) {
+		if b.hasRoomLocked(now) && !b.gate.holdsBack(computePopularity(audience)) {
 			b.writeDeliveryLocked(f, frame, isUrgent, now)
 			return
 		}
@@ -134,7 +138,7 @@ func (b *backlog) dropExpiredLocked(f *flow, now time.Time) {
 }
 
 func (b *backlog) sendQueuedLocked(now time.Time) {
-	for len(b.flows) > 0 && b.hasRoomLocked(now) {
+	for len(b.flows) > 0 && b.hasRoomLocked(now) && !b.gate.holdsBack(b.flows[0].popularity) {
 		f := b.flows[0]
 		if b.sendFirstLocked(f, now); len(f.frames) == 0 {
 			heap.Pop(&b.flows)

@@ -51,7 +51,7 @@ func (s *Server) AddPeer(nodeID string, tier topology.Tier, link Link) *Peer {
 	peer := &Peer{server: s, link: link, nodeID: nodeID, tier: tier, subscribers: map[uint64]*subscriber{}}
 	peer.backlog.link, peer.backlog.now = link, s.table.Now
 	if peer.isOutsideSite() {
-		peer.backlog.sentSize = &s.outsideSentSize
+		peer.backlog.sentSize, peer.backlog.gate = &s.outsideSentSize, &s.gate
 	}
 	link.SetBacklog(&peer.backlog)
 	s.mutex.Lock()

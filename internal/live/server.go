@@ -60,6 +60,7 @@ type Server struct {
 	leasedRate, directRate atomic.Int64
 	outsideSentSize        atomic.Int64
 	outsideRate            atomic.Int64
+	gate                   priorityGate
 	holds                  holdTable
 	maxSendCount           atomic.Int64
 	hasIncreases           atomic.Bool

@@ -1,9 +1,13 @@
 package live
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/topology"
+	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
 // isOutsideSite reports whether a central relay reaches p over the site's link.
@@ -28,6 +32,51 @@ func (s *Server) GetOutsideRates() map[string]float64 {
 		}
 	}
 	return rates
+}
+
+// EndLeastWatched ends subscriptions of relays outside the site whose rates add up to about excessRate, those with the
+// fewest viewers for each byte first. It spares those of over maxAudience viewers, and returns how many it has ended.
+func (s *Server) EndLeastWatched(excessRate, maxAudience float64) (endedCount int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, each := range s.listCopiesLocked() {
+		if each.audience > maxAudience || 2*excessRate < each.rate {
+			continue
+		}
+		excessRate -= each.rate
+		endedCount++
+		each.peer.link.Send(wire.Reservation{ID: each.id, Answer: wire.AnswerEnded})
+		s.removeLocked(each.subscriber)
+	}
+	return endedCount
+}
+
+// outsideCopy is a subscription whose media crosses the site's link.
+type outsideCopy struct {
+	*subscriber
+	audience, rate float64
+}
+
+// listCopiesLocked returns the least watched first. It leaves out the relays of the previous release, which would only
+// subscribe at another parent.
+func (s *Server) listCopiesLocked() (copies []outsideCopy) {
+	for peer := range s.peers {
+		if peer.link.GetPeerState().Version < link.Version {
+			continue
+		}
+		for _, each := range peer.subscribers {
+			each.stream.mutex.Lock()
+			rate := each.outsideRate
+			each.stream.mutex.Unlock()
+			if rate > 0 {
+				copies = append(copies, outsideCopy{each, float64(each.subscription.audience.Load()), float64(rate)})
+			}
+		}
+	}
+	slices.SortFunc(copies, func(a, b outsideCopy) int {
+		return cmp.Or(cmp.Compare(a.audience/a.rate, b.audience/b.rate), compareSerials(b.subscriber, a.subscriber))
+	})
+	return copies
 }
 
 // GetOutsideSentSize returns the total of the wire bytes of media that have been written to relays outside the site.

@@ -27,7 +27,7 @@ const (
 
 var (
 	// maxQueueShares are the shares of the time in which the link may queue.
-	maxQueueShares = [purposeCount]float64{0.6, 0.72, 0.8, 0.85}
+	maxQueueShares = [purposeCount]float64{0.6, 0.72, 0.76, 0.79}
 	// maxRateShares are the shares of a known rate that may be reserved.
 	maxRateShares = [purposeCount]float64{0.85, 0.88, 0.93, 0.96}
 )
@@ -36,6 +36,7 @@ const (
 	// A QueueShare describes the load between minEvidenceAge and maxEvidenceAge before it.
 	minEvidenceAge = time.Second
 	maxEvidenceAge = 3 * time.Second
+	copyHoldTime   = 20 * time.Second
 	peakHoldTime   = 3 * time.Second
 	// minQueueShare is the resolution of the measurement. It bounds each step to under five times the burst.
 	minQueueShare = 0.15
@@ -43,12 +44,17 @@ const (
 	smoothLoadShare = 1.0 / 40
 	minBurstShare   = 1.0 / 25
 
-	// maxCopyShare of a known rate is open to the copies of the long tail.
-	maxCopyShare = 0.93
-	// Otherwise they may make the link queue for maxCopyQueueShare of the time. That is predicted only from
+	// Copies for the long tail may fill tailCopyShare of a known rate, and those for a crowd crowdCopyShare.
+	tailCopyShare  = 0.86
+	crowdCopyShare = 0.92
+	// Otherwise they may make the link queue for these shares of the time. That is predicted only from
 	// minCopyQueueShare on: the estimate is too low before, and the copies cannot wait for it to rise.
-	maxCopyQueueShare = 0.85
-	minCopyQueueShare = 0.7
+	tailCopyQueueShare  = 0.78
+	crowdCopyQueueShare = 0.84
+	minCopyQueueShare   = 0.5
+	// The copies are near their limit from limitedCopyShare of it, unless it is predicted from under limitedQueueShare.
+	limitedCopyShare  = 0.75
+	limitedQueueShare = 0.7
 	// With a smaller step than minCopyBurstShare gives, short sessions would leave faster than copies are granted.
 	minCopyBurstShare = 0.4
 
@@ -56,19 +62,9 @@ const (
 	quietQueueShare = 0.35
 	// Above it the estimate rises by at most maxKnownGrowth in a second.
 	maxKnownGrowth = 0.06
-	// The link is saturated once its QueueShare has been saturatedQueueShare for saturationTime.
-	saturatedQueueShare = 0.95
-	saturationTime      = 500 * time.Millisecond
 	// The viewers' limits fall to 0 over viewerYieldTime of saturation.
 	viewerYieldTime = 8 * time.Second
-	shortageTime    = 2 * time.Second
-	// The ceiling rises with the square of the time without a queue: by 5% in 4 s, and by 100% in doublingTime. For
-	// viewers that time doubles, up to maxRelapseCount times, whenever the link is saturated again within relapseFactor of the same
-	// rate. The ceiling is forgotten after maxDoublingCount of them.
-	doublingTime     = 18 * time.Second
-	maxRelapseCount  = 3
-	relapseFactor    = 1.3
-	maxDoublingCount = 3
+	shortageTime    = time.Second
 )
 
 // Config is what is known of the link without measurement.
@@ -86,19 +82,24 @@ type Budget struct {
 	Estimate float64
 	// ViewerLimits are what the copies leave to the central relays' viewers, by Purpose.
 	ViewerLimits [purposeCount]float64
-	// CopyLimit bounds the copies; see Share.HasCapacityForCopy. It is +Inf while an undeclared link is far from full.
-	CopyLimit float64
+	// TailCopyLimit bounds the copies when one is added for a single viewer, and CrowdCopyLimit when it is for a crowd.
+	// They are +Inf while an undeclared link is far from full.
+	TailCopyLimit, CrowdCopyLimit float64
 	// IsKnown is false while Estimate is only as high as the present load proves, and would rise with the load.
 	IsKnown bool
 	// IsSaturated says that the link queues all the time.
 	IsSaturated bool
-	// AreCopiesShort says that it has for shortageTime, and that the copies alone exceed their limit.
+	// AreCopiesLimited says that the copies are near their limit.
+	AreCopiesLimited bool
+	// AreCopiesShort says that it has for shortageTime, and that the copies alone have exceeded what it delivers.
 	AreCopiesShort bool
+	// ExcessCopyShare of the copies must end.
+	ExcessCopyShare float64
 }
 
 // NewUnlimitedBudget returns the budget of a relay whose viewers do not cross the link.
 func NewUnlimitedBudget() Budget {
-	unlimited := Budget{Estimate: math.Inf(1), CopyLimit: math.Inf(1)}
+	unlimited := Budget{Estimate: math.Inf(1), TailCopyLimit: math.Inf(1), CrowdCopyLimit: math.Inf(1)}
 	for purpose := range unlimited.ViewerLimits {
 		unlimited.ViewerLimits[purpose] = math.Inf(1)
 	}
@@ -124,26 +125,27 @@ type Estimator struct {
 	observedAt time.Time
 	// peakQueueShare follows a rise at once. Admitted viewers stay, so one low reading would add load for good.
 	peakQueueShare float64
-	estimate       float64   // by the latest QueueShare
-	queuedAt       time.Time // since when the QueueShare has been saturatedQueueShare, or zero
-	// saturatedRate is what the link delivered in the latest saturation, or 0. quietTime has passed without a queue since.
-	saturatedRate float64
-	quietTime     time.Duration
-	relapseCount  int
+	estimate       float64 // by the latest QueueShare
+	ceiling        ceiling
+	areCopiesShort bool
+	peakCopyRate   float64
+	peakCopyAt     time.Time
 }
 
 // Observe returns the budget after use, which is the whole site's. With isAfterCut, a queue is the backlog of a cut,
 // and says nothing about the link's rate.
 func (e *Estimator) Observe(now time.Time, use topology.SiteLinkUse, isAfterCut bool) Budget {
 	copyRate := float64(use.CopyRate)
-	past := e.recordUse(now, pastUse{
+	latest := pastUse{
 		at: now, rate: copyRate + float64(use.ViewerRate), sentRate: float64(use.SentRate),
 		burstRate: float64(use.BurstRate), largeRate: float64(max(use.LargeRate, use.BurstRate)),
-	})
+	}
+	past := e.recordUse(now, latest)
 	queueShare := use.QueueShare
+	isSlow := e.ceiling.updateSlowness(latest)
 	if !use.IsMeasured {
 		queueShare = 0
-	} else if isAfterCut {
+	} else if isAfterCut && !isSlow {
 		queueShare = min(queueShare, maxQueueShares[PurposeKeep])
 	}
 
@@ -153,26 +155,38 @@ func (e *Estimator) Observe(now time.Time, use topology.SiteLinkUse, isAfterCut 
 	e.peakQueueShare = max(e.peakQueueShare, queueShare)
 
 	budget := NewUnlimitedBudget()
-	budget.IsSaturated = e.updateCeiling(now, elapsed, past.sentRate, queueShare)
+	budget.IsSaturated = e.ceiling.update(latest, past, elapsed, queueShare)
 	if e.DeclaredRate == 0 && use.IsMeasured {
 		e.limitByQueueShare(&budget, past, elapsed)
 	}
 	if e.DeclaredRate > 0 {
 		budget.limitByRate(e.DeclaredRate, e.DeclaredRate)
 	}
-	if e.saturatedRate > 0 {
-		budget.limitByRate(e.getCeiling(e.relapseCount), e.getCeiling(0))
+	if e.ceiling.rate > 0 {
+		budget.limitByRate(e.ceiling.getViewerRate(), e.ceiling.getCopyRate())
 	}
-	budget.AreCopiesShort = budget.IsSaturated && now.Sub(e.queuedAt) >= shortageTime && copyRate > budget.CopyLimit
+	isLimitReliable := e.DeclaredRate > 0 || e.ceiling.rate > 0 || e.peakQueueShare >= limitedQueueShare
+	budget.AreCopiesLimited = isLimitReliable && copyRate >= limitedCopyShare*budget.TailCopyLimit
+	e.judgeShortage(&budget, copyRate, latest)
+	expectedCopyRate := e.expectCopyRate(copyRate, now)
 	// A saturated link delivers less than it is sent, and the copies that it ends must not make room for viewers.
 	keptShare := 1.0
 	if budget.IsSaturated {
-		keptShare = max(1-now.Sub(e.queuedAt).Seconds()/viewerYieldTime.Seconds(), 0)
+		keptShare = max(1-now.Sub(e.ceiling.queuedAt).Seconds()/viewerYieldTime.Seconds(), 0)
 	}
 	for purpose, limit := range budget.ViewerLimits {
-		budget.ViewerLimits[purpose] = keptShare * max(limit-copyRate, 0)
+		budget.ViewerLimits[purpose] = keptShare * max(limit-expectedCopyRate, 0)
 	}
 	return budget
+}
+
+// expectCopyRate returns the highest recent copyRate. The copies of failed relays return with them, and the viewers
+// that those relays have displaced must not take that rate meanwhile.
+func (e *Estimator) expectCopyRate(copyRate float64, now time.Time) float64 {
+	if copyRate >= e.peakCopyRate || now.Sub(e.peakCopyAt) > copyHoldTime {
+		e.peakCopyRate, e.peakCopyAt = copyRate, now
+	}
+	return e.peakCopyRate
 }
 
 // recordUse returns the mean load of the time that the latest QueueShare describes.
@@ -189,46 +203,19 @@ func (e *Estimator) recordUse(now time.Time, latest pastUse) (mean pastUse) {
 	return mean
 }
 
-// updateCeiling reports whether the link is saturated, and then takes the rate that it delivers for its own.
-func (e *Estimator) updateCeiling(now time.Time, elapsed time.Duration, rate, queueShare float64) (isSaturated bool) {
-	if queueShare < saturatedQueueShare {
-		e.queuedAt = time.Time{}
-	} else if e.queuedAt.IsZero() {
-		e.queuedAt = now
+// judgeShortage ends copies only on a saturated link, and by what that delivers: their viewers were admitted. They end
+// down to the long tail's limit, and none is added meanwhile, which leaves the link a spare rate for its backlog.
+func (e *Estimator) judgeShortage(budget *Budget, copyRate float64, latest pastUse) {
+	if !budget.IsSaturated {
+		e.areCopiesShort = false
+		return
 	}
-	isSaturated = !e.queuedAt.IsZero() && now.Sub(e.queuedAt) >= saturationTime
-	switch {
-	case isSaturated:
-		e.recordSaturation(rate)
-	case queueShare < quietQueueShare && rate > e.saturatedRate: // the link has become faster
-		e.saturatedRate = 0
-	case queueShare < maxQueueShares[PurposeLastResort]:
-		if e.quietTime += elapsed; e.countDoublingTimes(e.relapseCount) >= maxDoublingCount {
-			e.saturatedRate = 0
-		}
+	budget.CrowdCopyLimit = budget.TailCopyLimit
+	if e.ceiling.hasQueuedFor(shortageTime, latest) && copyRate > crowdCopyShare*e.ceiling.rate {
+		e.areCopiesShort, budget.ExcessCopyShare = true, 1-tailCopyShare*e.ceiling.rate/copyRate
 	}
-	return isSaturated
-}
-
-func (e *Estimator) recordSaturation(rate float64) {
-	switch isSameRate := max(rate, e.saturatedRate) < relapseFactor*min(rate, e.saturatedRate); {
-	case e.saturatedRate > 0 && e.quietTime == 0: // the same saturation
-	case isSameRate:
-		e.relapseCount = min(e.relapseCount+1, maxRelapseCount)
-	default:
-		e.relapseCount = 0
-	}
-	e.saturatedRate, e.quietTime = rate, 0
-}
-
-func (e *Estimator) countDoublingTimes(relapseCount int) float64 {
-	return e.quietTime.Seconds() / (doublingTime << relapseCount).Seconds()
-}
-
-// getCeiling returns 0 if there is none.
-func (e *Estimator) getCeiling(relapseCount int) float64 {
-	count := e.countDoublingTimes(relapseCount)
-	return e.saturatedRate * (1 + count*count)
+	budget.AreCopiesShort = e.areCopiesShort
+	budget.AreCopiesLimited = budget.AreCopiesLimited || e.areCopiesShort
 }
 
 // limitByQueueShare lets the burst grow until the link would queue for each purpose's share of the time.
@@ -252,7 +239,8 @@ func (e *Estimator) limitByQueueShare(budget *Budget, past pastUse, elapsed time
 	}
 	if queueShare >= minCopyQueueShare {
 		copyBurstRate := max(burstRate, minCopyBurstShare*past.rate)
-		budget.CopyLimit = past.rate + copyBurstRate*(maxCopyQueueShare/queueShare-1)
+		budget.TailCopyLimit = past.rate + copyBurstRate*(tailCopyQueueShare/queueShare-1)
+		budget.CrowdCopyLimit = past.rate + copyBurstRate*(crowdCopyQueueShare/queueShare-1)
 	}
 	if budget.IsKnown {
 		return
@@ -265,7 +253,8 @@ func (e *Estimator) limitByQueueShare(budget *Budget, past pastUse, elapsed time
 
 // limitByRate takes the link's rate for the viewers, and rateForCopies, which is no lower.
 func (b *Budget) limitByRate(rate, rateForCopies float64) {
-	b.CopyLimit = min(b.CopyLimit, maxCopyShare*rateForCopies)
+	b.TailCopyLimit = min(b.TailCopyLimit, tailCopyShare*rateForCopies)
+	b.CrowdCopyLimit = min(b.CrowdCopyLimit, crowdCopyShare*rateForCopies)
 	if rate < b.Estimate {
 		b.Estimate, b.IsKnown = rate, true
 	}

@@ -167,8 +167,17 @@ func TestBacklogOfACutDoesNotLowerTheEstimate(t *testing.T) {
 	site := newTestSite(3000, 1)
 	site.run(30*time.Second, 1000)
 	site.linkRate, site.isAfterCut = 0, true
-	if site.run(5*time.Second, 2000); site.viewerRate > 1500 || site.viewerRate < 1000 || site.saturatedRate != 0 {
-		t.Errorf("viewers = %.0f and ceiling = %.0f, expected 1000 to 1500 and none", site.viewerRate, site.saturatedRate)
+	if site.run(5*time.Second, 2000); site.viewerRate > 1500 || site.viewerRate < 1000 || site.ceiling.rate != 0 {
+		t.Errorf("viewers = %.0f and ceiling = %.0f, expected 1000 to 1500 and none", site.viewerRate, site.ceiling.rate)
+	}
+}
+
+func TestLinkThatIsSlowEnoughToLookCutIsStillFoundShort(t *testing.T) {
+	site := newTestSite(3000, 1)
+	site.run(10*time.Second, 0)
+	site.linkRate, site.isAfterCut = 330, true
+	if site.run(slowTime+time.Second, 0); !site.budget.AreCopiesShort {
+		t.Errorf("budget = %+v, expected AreCopiesShort", site.budget)
 	}
 }
 
@@ -181,10 +190,57 @@ func TestCopiesAreUnlimitedSoonAfterEveryShortage(t *testing.T) {
 			t.Fatalf("budget = %+v on the slow link, expected AreCopiesShort", site.budget)
 		}
 		site.linkRate = 3000
-		if site.run(6*time.Second, 0); !math.IsInf(site.budget.CopyLimit, 1) {
-			t.Fatalf("budget = %+v after the shortage, expected no CopyLimit", site.budget)
+		if site.run(6*time.Second, 0); !math.IsInf(site.budget.TailCopyLimit, 1) {
+			t.Fatalf("budget = %+v after the shortage, expected no TailCopyLimit", site.budget)
 		}
 	}
+}
+
+func TestCopiesEndOnceAndByWhatTheLinkDelivers(t *testing.T) {
+	for _, sentShare := range []float64{1, 0.6} { // of the reserved rate
+		share, now := NewShare(Config{RelayRate: relayRate}), time.Unix(1000, 0)
+		copyRate, linkRate, fullUntil := 1000.0, 3000.0, time.Time{}
+		var maxAudiences []float64
+		for tick := range 400 {
+			if now = now.Add(tickInterval); tick == 320 {
+				linkRate = 500 * sentShare
+			}
+			use := topology.SiteLinkUse{
+				CopyRate: int64(copyRate), SentRate: int64(min(sentShare*copyRate, linkRate)), IsMeasured: true,
+			}
+			if sentShare*copyRate > linkRate {
+				fullUntil = now.Add(maxEvidenceAge)
+			}
+			if now.Before(fullUntil) {
+				use.QueueShare = 1
+			}
+			share.SetHint(now, topology.SiteLinkHint{RelayCount: 1, SiteLinkUse: use})
+			share.Observe(now, &Evidence{CopyRates: map[string]float64{"tail": copyRate}})
+			if rate, maxAudience := share.TakeCopyExcess(); rate > 0 {
+				copyRate, maxAudiences = copyRate-rate, append(maxAudiences, maxAudience)
+			}
+		}
+		if math.Abs(copyRate-tailCopyShare*500) > 5 || len(maxAudiences) != 1 || maxAudiences[0] != crowdAudience {
+			t.Errorf("sentShare %v: copies = %.0f after rounds up to %v viewers, expected %.0f after one up to %d",
+				sentShare, copyRate, maxAudiences, tailCopyShare*500, crowdAudience)
+		}
+	}
+}
+
+func TestCrowdsCopiesEndOnlyIfTheExcessLasts(t *testing.T) {
+	share, startedAt := NewShare(Config{RelayRate: relayRate}), time.Unix(1000, 0)
+	use := topology.SiteLinkUse{CopyRate: 1000, SentRate: 500, QueueShare: 1, IsMeasured: true}
+	for elapsed := time.Duration(0); elapsed < 2*crowdGraceTime; elapsed += tickInterval {
+		share.SetHint(startedAt.Add(elapsed), topology.SiteLinkHint{RelayCount: 1, SiteLinkUse: use})
+		share.Observe(startedAt.Add(elapsed), &Evidence{CopyRates: map[string]float64{"sale": 1000}})
+		if _, maxAudience := share.TakeCopyExcess(); math.IsInf(maxAudience, 1) {
+			if elapsed < crowdGraceTime {
+				t.Errorf("a crowd's copies end after %v, expected at least %v", elapsed, crowdGraceTime)
+			}
+			return
+		}
+	}
+	t.Errorf("a crowd's copies have not ended after %v", 2*crowdGraceTime)
 }
 
 func TestSuddenLoadDoesNotRaiseTheEstimateWhileTheLinkQueues(t *testing.T) {

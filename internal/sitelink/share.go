@@ -14,19 +14,21 @@ const (
 	// backlogTime is how long after a cut the link may be sending its backlog.
 	backlogTime   = 12 * time.Second
 	minRateWindow = 900 * time.Millisecond
-	// Above its limit a copy needs twice the viewers for each further audienceStepShare.
-	audienceStepShare = 0.02
-	// From limitedCopyShare of their limit, the copies of admitted viewers need reservations too.
-	limitedCopyShare = 0.75
+	// Each doubling of a copy's audience takes its limit an equal step from the long tail's to that of a crowdAudience.
+	crowdAudience = 64
+	// Copies end in rounds, between which the hint shows their effect. Those of crowds are spared for crowdGraceTime.
+	endingInterval = 1500 * time.Millisecond
+	crowdGraceTime = 6 * time.Second
 	// One segment of a stream with largeStreamShare of the site's use occupies a full link for a measurable time.
 	largeStreamShare = 0.02
 	// minPacingFactor times their reserved rate lets the viewers above a relay's share catch up.
 	minPacingFactor = 1.1
 )
 
-type sentSize struct {
-	at   time.Time
-	size float64
+// ownSample is a relay's total of sent bytes, and the rate of its copies, at one Observe.
+type ownSample struct {
+	at                 time.Time
+	sentSize, copyRate float64
 }
 
 // Share is one central relay's part of the budget.
@@ -35,14 +37,18 @@ type Share struct {
 	// Weight is the relay's fraction of the central relays' links.
 	Weight float64
 
-	budget    Budget
-	own       topology.SiteLinkUse
-	sentSizes []sentSize // oldest first
-	cutAt     time.Time
+	budget  Budget
+	own     topology.SiteLinkUse
+	samples []ownSample // oldest first
+	cutAt   time.Time
+
+	excessSince, endedAt time.Time // of the first and the latest round of endings
 
 	hint      topology.SiteLinkHint
 	hintAt    time.Time
 	ownAtHint topology.SiteLinkUse
+	// hintedCopyRate is the least of this relay's copies that the hint may include: its reports are up to a second old.
+	hintedCopyRate float64
 }
 
 // NewShare returns a share that has no limit before the first Observe.
@@ -52,8 +58,13 @@ func NewShare(config Config) *Share {
 
 // SetHint records the directory's sums, unless it has none.
 func (s *Share) SetHint(receivedAt time.Time, hint topology.SiteLinkHint) {
-	if hint.RelayCount > 0 {
-		s.hint, s.hintAt, s.ownAtHint = hint, receivedAt, s.own
+	if hint.RelayCount == 0 {
+		return
+	}
+	s.hint, s.hintAt, s.ownAtHint = hint, receivedAt, s.own
+	s.hintedCopyRate = float64(s.own.CopyRate)
+	for _, sample := range s.samples {
+		s.hintedCopyRate = min(s.hintedCopyRate, sample.copyRate)
 	}
 }
 
@@ -80,12 +91,12 @@ func (s *Share) Observe(now time.Time, evidence *Evidence) {
 
 // measureSentRate returns the mean of about one segment's duration, since the writes come in bursts.
 func (s *Share) measureSentRate(now time.Time, size float64) int64 {
-	s.sentSizes = append(s.sentSizes, sentSize{now, size})
-	for len(s.sentSizes) > 2 && now.Sub(s.sentSizes[1].at) >= minRateWindow {
-		s.sentSizes = s.sentSizes[1:]
+	s.samples = append(s.samples, ownSample{now, size, float64(s.own.CopyRate)})
+	for len(s.samples) > 2 && now.Sub(s.samples[1].at) >= minRateWindow {
+		s.samples = s.samples[1:]
 	}
-	oldest := s.sentSizes[0]
-	return int64((size - oldest.size) / max(now.Sub(oldest.at), minRateWindow).Seconds())
+	oldest := s.samples[0]
+	return int64((size - oldest.sentSize) / max(now.Sub(oldest.at), minRateWindow).Seconds())
 }
 
 // sumEvidence adds integers, so that the order of a map does not decide the result.
@@ -119,8 +130,8 @@ func (s *Share) estimateSiteUse(now time.Time) topology.SiteLinkUse {
 	if now.Sub(s.hintAt) < maxHintAge {
 		return use
 	}
-	if s.hint.RelayCount == 0 {
-		use.CopyRate = int64(float64(s.own.CopyRate) / s.Weight)
+	if s.hint.RelayCount == 0 || s.budget.IsSaturated { // all relays then end copies alike
+		use.CopyRate = max(use.CopyRate+int64(float64(s.own.CopyRate-s.ownAtHint.CopyRate)/s.Weight), s.own.CopyRate)
 	}
 	addedRate := int64(float64(s.own.ViewerRate-s.ownAtHint.ViewerRate) / s.Weight)
 	addedBurstRate := int64(float64(s.own.BurstRate-s.ownAtHint.BurstRate) / s.Weight)
@@ -152,17 +163,35 @@ func (s *Share) GetViewerLimit(purpose Purpose) float64 {
 }
 
 // HasCapacityForCopy reports whether this relay, whose copies take copyRate, may add one for viewerCount viewers. Copies
-// are uneven, so the relays share what is free, and not the limit. A crowd's copy may exceed it, and the least watched
-// ones then yield.
+// are uneven, so the relays share what is free, and not the limit.
 func (s *Share) HasCapacityForCopy(copyRate float64, viewerCount int) bool {
-	limit := s.budget.CopyLimit * (1 + audienceStepShare*math.Log2(float64(max(viewerCount, 1))))
-	addedRate := copyRate - float64(s.ownAtHint.CopyRate)
+	limit := s.budget.TailCopyLimit
+	switch {
+	case s.budget.AreCopiesShort: // the backlog needs what has ended
+		return false
+	case math.IsInf(limit, 1):
+		return true
+	}
+	crowdShare := min(math.Log2(float64(max(viewerCount, 1)))/math.Log2(crowdAudience), 1)
+	limit += crowdShare * (s.budget.CrowdCopyLimit - limit)
+	addedRate := copyRate - s.hintedCopyRate
 	return addedRate < s.Weight*(limit-float64(s.hint.CopyRate))
 }
 
-// AreCopiesLimited reports whether the copies are near their limit.
-func (s *Share) AreCopiesLimited() bool {
-	return float64(max(s.hint.CopyRate, s.own.CopyRate)) >= limitedCopyShare*s.budget.CopyLimit
+// TakeCopyExcess returns the rate of the copies that this relay must end now, and the most viewers that each may have.
+func (s *Share) TakeCopyExcess() (rate, maxAudience float64) {
+	now := s.observedAt
+	if s.budget.ExcessCopyShare == 0 || now.Sub(s.endedAt) < endingInterval {
+		return 0, 0
+	}
+	if now.Sub(s.endedAt) > 2*endingInterval {
+		s.excessSince = now
+	}
+	s.endedAt, maxAudience = now, crowdAudience
+	if now.Sub(s.excessSince) >= crowdGraceTime {
+		maxAudience = math.Inf(1)
+	}
+	return s.budget.ExcessCopyShare * float64(s.own.CopyRate), maxAudience
 }
 
 // GetPacingRate returns the rate at which this relay may write to its viewers. It is +Inf unless the link's rate is

@@ -68,13 +68,13 @@ func TestCopyAboveTheLimitNeedsALargerAudience(t *testing.T) {
 		viewerCount           int
 		isAdmitted, isLimited bool
 	}{
-		{500, 1, true, false}, {900, 1, true, true}, {950, 1, false, true}, {950, 8, true, true},
-		{1050, 8, false, true}, {1050, 200, true, true},
+		{500, 1, true, false}, {850, 1, true, true}, {880, 1, false, true}, {880, 8, true, true},
+		{910, 8, false, true}, {910, 200, true, true}, {930, 100_000, false, true},
 	} {
 		share, now := NewShare(Config{DeclaredRate: 1000}), time.Unix(1000, 0)
 		share.SetHint(now, topology.SiteLinkHint{RelayCount: 2, SiteLinkUse: topology.SiteLinkUse{CopyRate: test.siteCopyRate}})
 		share.Observe(now, &Evidence{})
-		isAdmitted, isLimited := share.HasCapacityForCopy(0, test.viewerCount), share.AreCopiesLimited()
+		isAdmitted, isLimited := share.HasCapacityForCopy(0, test.viewerCount), share.GetBudget().AreCopiesLimited
 		if isAdmitted != test.isAdmitted || isLimited != test.isLimited {
 			t.Errorf("%+v: isAdmitted = %v and isLimited = %v", test, isAdmitted, isLimited)
 		}

@@ -49,6 +49,8 @@ const (
 	AnswerGranted ReservationAnswer = iota
 	AnswerSourceFull
 	AnswerUpstreamFull // the halls or the site's link
+	// AnswerEnded follows no Reserve. The source has ended the whole subscription, since the site's link is short.
+	AnswerEnded
 )
 
 // Reservation answers a Reserve.
@@ -72,6 +74,6 @@ func ParseReservation(frame Frame) (Reservation, error) {
 	d := NewDecoder(frame)
 	return Reservation{
 		ID: d.GetUint(), Rendition: uint8(d.GetBoundedUint(segment.MaxRenditions - 1)),
-		Answer: ReservationAnswer(d.GetBoundedUint(uint64(AnswerUpstreamFull))),
+		Answer: ReservationAnswer(d.GetBoundedUint(uint64(AnswerEnded))),
 	}, d.Err()
 }

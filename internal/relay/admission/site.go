@@ -79,11 +79,18 @@ func (c *Controller) GetSiteOverload() float64 {
 	return c.getSiteOverload()
 }
 
-// GetSiteCopyState returns sitelink.Share.AreCopiesLimited and sitelink.Budget.AreCopiesShort.
+// GetSiteCopyState returns AreCopiesLimited and AreCopiesShort of sitelink.Budget.
 func (c *Controller) GetSiteCopyState() (areLimited, areShort bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.site.AreCopiesLimited(), c.site.GetBudget().AreCopiesShort
+	return c.site.GetBudget().AreCopiesLimited, c.site.GetBudget().AreCopiesShort
+}
+
+// TakeCopyExcess is sitelink.Share.TakeCopyExcess.
+func (c *Controller) TakeCopyExcess() (rate, maxAudience float64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.site.TakeCopyExcess()
 }
 
 func (c *Controller) fillSiteReport(report *topology.Report) {

@@ -39,10 +39,12 @@ type Duties struct {
 		GetLoad() live.Load
 		GetRatesByStream() map[string]float64
 		IsLateAtMostPeers() bool
+		EndLeastWatched(excessRate, maxAudience float64) (endedCount int)
 		GetOutsideRates() map[string]float64
 		GetOutsideSentSize() float64
 		AreMostPeersAfterCut() bool
 		ListQueueShares() []float64
+		PrioritizeMostWatched()
 		PaceLinks(now time.Time)
 		CountSubscribers() (heardCount, silentCount int)
 	}

@@ -85,6 +85,8 @@ func (testParent) GetRatesByStream() map[string]float64              { return ma
 func (testParent) IsLateAtMostPeers() bool                           { return false }
 func (testParent) CountSubscribers() (int, int)                      { return 0, 0 }
 func (testParent) PaceLinks(time.Time)                               {}
+func (testParent) PrioritizeMostWatched()                            {}
+func (testParent) EndLeastWatched(float64, float64) int              { return 0 }
 func (testParent) GetOutsideRates() map[string]float64               { return nil }
 func (testParent) GetOutsideSentSize() float64                       { return 0 }
 func (testParent) AreMostPeersAfterCut() bool                        { return false }

@@ -15,6 +15,7 @@ func (c *Core) observeSiteLink(now time.Time, areSubscribersSilent bool) (condit
 	if c.Self.Tier != topology.TierCentral {
 		return 0
 	}
+	c.Parent.PrioritizeMostWatched()
 	pacingRate := c.Admission.ObserveSiteLink(now, sitelink.Evidence{
 		CopyRates: c.Parent.GetOutsideRates(), QueueShares: c.Parent.ListQueueShares(),
 		IsCut:    areSubscribersSilent || c.Parent.AreMostPeersAfterCut(),
@@ -23,6 +24,10 @@ func (c *Core) observeSiteLink(now time.Time, areSubscribersSilent bool) (condit
 	c.ViewerLimiter.SetRate(pacingRate)
 	if rate := c.Admission.GetSiteOverload(); rate > 0 && c.Parent.IsLateAtMostPeers() {
 		c.Edge.DisplaceViewers(rate)
+	}
+	if rate, maxAudience := c.Admission.TakeCopyExcess(); rate > 0 {
+		endedCount := c.Parent.EndLeastWatched(rate, maxAudience)
+		c.Logger.Warn("copies ended for the site's link", "count", endedCount, "excess_mbps", rate*8/1e6)
 	}
 	areCopiesLimited, areCopiesShort := c.Admission.GetSiteCopyState()
 	if areCopiesLimited {

@@ -101,7 +101,8 @@ func (m *Manager) pollLinks() {
 	}
 }
 
-func (m *Manager) serveLink(source *Source, conn *link.Conn) {
+// serveLink reads conn until it fails, or ctx ends with the need for source.
+func (m *Manager) serveLink(ctx context.Context, source *Source, conn *link.Conn) {
 	m.conns.Store(conn, nil)
 	defer m.conns.Delete(conn)
 	connection := m.AddConnection(source, conn)
@@ -117,7 +118,9 @@ func (m *Manager) serveLink(source *Source, conn *link.Conn) {
 			err = connection.HandleFrame(now, frame)
 		}
 		if err != nil {
-			m.logger.Info("upstream link lost", "peer", source.Node.ID, "error", err)
+			if ctx.Err() == nil {
+				m.logger.Info("upstream link lost", "peer", source.Node.ID, "error", err)
+			}
 			return
 		}
 	}
@@ -148,7 +151,7 @@ func (d linkDriver) Connect(source *Source) {
 			HeartbeatInterval: timing.LeaseRenewalInterval, BatchReads: d.options.BatchReads,
 			GetConditions: d.GetConditions,
 		},
-		Serve: func(conn *link.Conn) { d.serveLink(source, conn) },
+		Serve: func(conn *link.Conn) { d.serveLink(ctx, source, conn) },
 	}
 	go client.Run(ctx)
 }

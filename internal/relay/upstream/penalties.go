@@ -27,6 +27,9 @@ func (r *Router) detectStalledParents(now time.Time) {
 			clearTime = max(clearTime, now.Sub(source.queuedAt))
 		}
 	}
+	if r.recovery.isQueueStanding(now) { // a link that was opened meanwhile takes that queue for its path's own delay
+		clearTime = 0
+	}
 	for _, source := range r.sources {
 		isSilent := !source.isOrigin() && source.peer.Silence >= link.StalenessLimit
 		wasPathClear := clearTime >= max(source.peer.Silence-punctualLag, link.StalenessLimit)

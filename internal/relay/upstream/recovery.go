@@ -27,6 +27,9 @@ const (
 	// While most sources have that, one must lag by slowedLagLimit to be left.
 	minSlowdown    = 25 * time.Millisecond
 	slowedLagLimit = 2 * timing.LinkStalenessLimit
+	// A queue at most sources that lasts standingQueueTime is no segment's burst. Each connection then gets an equal share
+	// of their link, so the busiest source is the latest, and would be replaced by an equally late one.
+	standingQueueTime = time.Second
 	// A parent has failed after failedParentSilence. By then the routes have left any that fell silent together with it.
 	failedParentSilence = timing.LinkStalenessLimit + timing.LinkHeartbeatInterval
 	// punctualLag allows for the interval between two heartbeats.
@@ -42,7 +45,8 @@ type recovery struct {
 	drainedAt                   time.Time // the latest at which no source queued and the relay was not slowed
 	isLasting                   bool      // the congestion is too long for the backlog of a cut
 	// isSlowed: at least half of the sources show a queue, as they do just before the relay is congested.
-	isSlowed bool
+	isSlowed   bool
+	unslowedAt time.Time
 	// isUnsteady: the relay is congested, or has no punctual source, or had no healthy one within timing.SteadyTime,
 	// or isAfterSharedCut.
 	isUnsteady  bool
@@ -55,8 +59,8 @@ type recovery struct {
 	shortAt     time.Time // the latest evidence of a shortage
 	// isSiteLimited and isSiteShort are the conditions of most parents. They reach all relays at once, so none adds the
 	// streams that another ends.
-	isSiteLimited, isSiteShort  bool
-	siteShortSince, siteShortAt time.Time
+	isSiteLimited, isSiteShort bool
+	siteShortAt                time.Time
 	// isLimited: the relay is unsteady, or isReturning. The budget applies only then.
 	isLimited bool
 	// isLinkLimited: it is so by its own sources' links, and not only because parents report that the halls are late.
@@ -78,6 +82,9 @@ func (r *recovery) update(sources []*Source, receivedSize int64, now time.Time) 
 		r.isolatedAt = now
 	}
 	r.isSlowed = t.slowedCount >= minQueueingCount && 2*t.slowedCount >= len(sources)
+	if !r.isSlowed {
+		r.unslowedAt = now
+	}
 	if !r.isSlowed && !t.isAnyQueueing {
 		r.drainedAt, r.congestedSince = now, now
 	}
@@ -117,13 +124,9 @@ func (r *recovery) followSiteConditions(parents *parentTally, now time.Time) {
 	if parents.reportingCount > 0 {
 		r.isSiteLimited = 2*parents.limitedCount >= parents.reportingCount
 	}
-	if r.isSiteShort = 2*parents.shortCount > parents.reportingCount; !r.isSiteShort {
-		return
+	if r.isSiteShort = 2*parents.shortCount > parents.reportingCount; r.isSiteShort {
+		r.siteShortAt = now
 	}
-	if now.Sub(r.siteShortAt) > maxQueueingGap {
-		r.siteShortSince = now
-	}
-	r.siteShortAt = now
 }
 
 // judgeParents tells a cut of the site from the failure of a few parents.
@@ -189,10 +192,17 @@ func (r *recovery) isLinkFull(now time.Time) bool {
 	return r.isCongested && now.Sub(r.drainedAt) > timing.MaxSegmentDuration || r.lacksCapacity(now)
 }
 
+func (r *recovery) isQueueStanding(now time.Time) bool {
+	return r.isSlowed && now.Sub(r.unslowedAt) > standingQueueTime
+}
+
 // explainsLag reports whether late is pacing a backlog, or is probably behind the same queue as the other sources,
 // so that a move would gain nothing. The latter is not so once nearly all parents have been healthy for maxQueueingGap.
 func (r *recovery) explainsLag(late *Source, now time.Time) bool {
 	if r.isAfterCut(now) && late.isHeard() {
+		return true
+	}
+	if r.isQueueStanding(now) && late.peer.Silence < maxQueueingGap {
 		return true
 	}
 	if late.lag >= slowedLagLimit && now.Sub(r.manyLateAt) >= maxQueueingGap {

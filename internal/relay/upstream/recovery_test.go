@@ -230,7 +230,7 @@ func TestShortageSparesTheMostWatchedStreamAtAnyBitrate(t *testing.T) {
 	popular := v.router.routesByName[testStream]
 	popular.rate = 1e9
 	v.router.rankRoutes()
-	if v.router.shedAt(popular.paths[0].source); popular.state == stateShed {
+	if v.router.shedAt(popular.paths[0].source, n.now); popular.state == stateShed {
 		t.Errorf("%s was shed, although it has the most viewers", testStream)
 	}
 }

@@ -1,7 +1,9 @@
 package upstream
 
 import (
+	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -181,23 +183,46 @@ func TestStatusSubscriptionTakesNoCapacity(t *testing.T) {
 	}
 }
 
-func TestParentsVerdictEndsTheLeastWatchedStreamsOnPunctualLinks(t *testing.T) {
+func TestParentsEndTheLeastWatchedStreamsOnPunctualLinks(t *testing.T) {
 	n := newNetwork(t, 1)
 	v, _ := n.startViewer(false)
 	n.addTail(v.node, 4)
 	v.table.Subscribe("status-only", live.Lease{}, nullSink{})
-	for _, parent := range v.listRankedParents() {
-		parent.router.Observe(Observations{SiteConditions: link.ConditionSiteLimited | link.ConditionSiteShort})
+	endCopies := func(excessRate float64) {
+		for _, parent := range v.listRankedParents() {
+			parent.router.Observe(Observations{SiteConditions: link.ConditionSiteLimited | link.ConditionSiteShort})
+		}
+		n.run(2 * chunkDuration)
+		for _, parent := range v.listRankedParents() {
+			parent.server.EndLeastWatched(excessRate, popularAudience-1)
+		}
+		n.run(2 * minShedTime)
 	}
-	for len(v.displaced) == 0 && n.now.Sub(n.startedAt) < time.Minute {
-		n.run(chunkDuration)
+	endCopies(budget.ComputeSubscriptionCost(testBroadcast.Renditions[0].Bitrate, false))
+	if len(v.displaced) != 2 || !slices.Contains(v.displaced, "tail-0") || v.router.MustQueue("sale", true) {
+		t.Errorf("displaced = %v and MustQueue = %v, expected tail-0, one stream of the other parent, and that a new "+
+			"stream is left to the parents", v.displaced, v.router.MustQueue("sale", true))
 	}
-	if !slices.Equal(v.displaced, []string{"tail-0"}) || v.router.MustQueue("sale", true) {
-		t.Errorf("displaced = %v and MustQueue = %v, expected tail-0 and that a new stream is left to the parents",
-			v.displaced, v.router.MustQueue("sale", true))
+	if endCopies(math.Inf(1)); len(v.displaced) != 4 || slices.Contains(v.displaced, testStream) {
+		t.Errorf("displaced = %v, expected the whole long tail and not %s", v.displaced, testStream)
 	}
-	if n.run(time.Minute); len(v.displaced) != 4 || slices.Contains(v.displaced, testStream) {
-		t.Errorf("displaced = %v after a minute, expected the whole long tail and not %s", v.displaced, testStream)
+	v.expectAllMedia(idleDelay)
+}
+
+func TestLimitedSiteLinkGetsADirectPullOnlyOnceTheParentsAreGone(t *testing.T) {
+	n := newNetwork(t, 1)
+	v, parent := n.startViewer(false)
+	for _, each := range v.listRankedParents() {
+		each.router.Observe(Observations{SiteConditions: link.ConditionSiteLimited})
+	}
+	n.run(time.Second)
+	getOtherParent(parent).isDown, parent.backlogDelay = true, 2*slowedLagLimit
+	n.run(5 * time.Second)
+	v.expectSources(parent.ID)
+	parent.isDown = true
+	n.run(time.Second)
+	if sources := v.listSources(); len(sources) != 1 || !strings.HasPrefix(sources[0], "hall-") {
+		t.Errorf("sources = %v, expected one hall", sources)
 	}
 }
 

@@ -88,7 +88,7 @@ func (r *Router) reconcileRoute(current *route, now time.Time) {
 		return
 	}
 	current.applyDemand(&demand, now)
-	if current.state == stateShed && demand.Lease.Slot == "" && !r.acceptsStreams(now) {
+	if demand.Lease.Slot == "" && r.staysShed(current, now) {
 		return
 	}
 	for _, p := range current.paths {

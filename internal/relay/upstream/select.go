@@ -147,7 +147,7 @@ func (r *Router) mayUse(current *route, candidate *Source, now time.Time) bool {
 			return false
 		}
 		return true
-	case candidate.isOrigin() && !candidate.isSteady(now):
+	case candidate.isOrigin() && (!candidate.isSteady(now) || r.forbidsDirectPull(current, now)):
 		return false
 	case !candidate.isOrigin() && current.hasOnlyStalledPaths(now):
 		return true

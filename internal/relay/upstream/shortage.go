@@ -1,7 +1,6 @@
 package upstream
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -22,11 +21,8 @@ const (
 	// In each rankInterval, it sheds shedShare of the rate of every source that queues.
 	rankInterval = time.Second
 	shedShare    = 0.1
-	// For the site's link, that share starts at minSiteShedShare and doubles in each siteShedDoublingTime, since the
-	// parents' verdict follows the load by about 2 s.
-	minSiteShedShare     = 0.04
-	maxSiteShedShare     = 0.16
-	siteShedDoublingTime = 3 * time.Second
+	// minShedTime lets the viewers of a shed route leave before it subscribes again.
+	minShedTime = time.Second
 )
 
 // Observations is what the relay's other duties tell its Router.
@@ -83,70 +79,77 @@ func (p *path) sendAudience() {
 	}
 }
 
-// shedRoutes ends the least watched streams: of all sources while the parents find the site's link short, and otherwise
-// of each source that cannot deliver them all.
+// shedRoutes ends the least watched streams of each source that cannot deliver them all.
 func (r *Router) shedRoutes(now time.Time) {
-	if r.recovery.isSiteShort {
-		r.shedForSite(now)
-	}
-	// Once the parents find that enough has ended, what still queues is a backlog.
+	// The parents end what the site's link cannot carry. What still queues after that is a backlog.
 	if !r.recovery.isShort(now) || now.Sub(r.recovery.siteShortAt) < shortageHoldTime {
 		return
 	}
 	for _, source := range r.sources {
 		if source.isQueueing() {
 			r.recovery.shortAt = now
-			r.shedAt(source)
+			r.shedAt(source, now)
 		}
 	}
 }
 
 // listSheddableRoutes returns the routes that receive media, the least watched first. It leaves out those on which other
-// relays depend, and the more watched half. With includesLongTail, it keeps only that half's popular ones out.
-func (r *Router) listSheddableRoutes(includesLongTail bool) (sheddable []*route) {
+// relays depend, and the more watched half.
+func (r *Router) listSheddableRoutes() (sheddable []*route) {
 	isIdle := func(each *route) bool { return len(each.paths) == 0 || each.rate == 0 }
 	active := slices.DeleteFunc(slices.Clone(r.routes), isIdle)
 	for index, each := range slices.Backward(active) {
-		isLessWatched := index >= (len(active)+1)/2 || includesLongTail && !live.IsPopular(each.audience)
-		if isLessWatched && !each.hasSubscribers {
+		if isLessWatched := index >= (len(active)+1)/2; isLessWatched && !each.hasSubscribers {
 			sheddable = append(sheddable, each)
 		}
 	}
 	return sheddable
 }
 
-func (r *route) shed() {
+func (r *route) shed(now time.Time) {
 	r.closePaths()
-	r.state = stateShed
+	r.state, r.stateSince = stateShed, now
 }
 
-func (r *Router) shedAt(source *Source) {
+func (r *Router) shedAt(source *Source, now time.Time) {
 	excess := 0.0
 	for _, each := range r.routes {
 		if each.hasPathAt(source) {
 			excess += shedShare * each.rate
 		}
 	}
-	for _, each := range r.listSheddableRoutes(false) {
+	for _, each := range r.listSheddableRoutes() {
 		if excess > 0 && each.hasPathAt(source) {
 			excess -= each.rate
-			each.shed()
+			each.shed(now)
 		}
 	}
 }
 
-// shedForSite ends a share of the relay's rate on average. All relays act at once, so each rounds at random.
-func (r *Router) shedForSite(now time.Time) {
-	doublingCount := now.Sub(r.recovery.siteShortSince).Seconds() / siteShedDoublingTime.Seconds()
-	excess := min(minSiteShedShare*math.Exp2(doublingCount), maxSiteShedShare) * r.recovery.demandRate
-	draw := float64(topology.MixHash(r.selfHash^uint64(now.UnixMilli()))) / math.MaxUint64
-	for _, each := range r.listSheddableRoutes(true) {
-		if excess <= draw*each.rate {
-			return
-		}
-		excess -= each.rate
-		each.shed()
+// handleEnding follows wire.AnswerEnded. The route is shed unless it has another feed.
+func (r *Router) handleEnding(p *path, now time.Time) {
+	p.forget()
+	r.recovery.shortAt, r.recovery.siteShortAt = now, now
+	if !p.isSecondFeed && len(p.route.paths) == 0 {
+		p.route.shed(now)
 	}
+}
+
+// forbidsDirectPull reports whether current has a parent that is heard over a link that is short. A pull from an origin
+// would cross the same link, and no reservation would cover it.
+func (r *Router) forbidsDirectPull(current *route, now time.Time) bool {
+	if !r.recovery.isSiteLimited && !r.recovery.isShort(now) {
+		return false
+	}
+	return slices.ContainsFunc(r.view.GetSlots(current.stream.Name), func(slot topology.Slot) bool {
+		parent := r.findSource(r.view.Nodes[slot.Holder])
+		return parent != nil && parent.connection != nil && parent.peer.Silence < maxQueueingGap
+	})
+}
+
+// staysShed reports whether current must do without a source.
+func (r *Router) staysShed(current *route, now time.Time) bool {
+	return current.state == stateShed && (now.Sub(current.stateSince) < minShedTime || !r.acceptsStreams(now))
 }
 
 // acceptsStreams reports whether the relay may add a stream. In a shortage the budget lets its demand rise again.

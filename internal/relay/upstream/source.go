@@ -287,7 +287,13 @@ func (c *Connection) HandleFrame(now time.Time, frame wire.Frame) error {
 	case wire.TypeReservation:
 		message, err := wire.ParseReservation(frame)
 		if p := c.findPath(message.ID); err == nil && p != nil {
-			c.queuePathEvent(p, func(now time.Time) { p.handleReservation(message, now) })
+			c.queuePathEvent(p, func(now time.Time) {
+				if message.Answer == wire.AnswerEnded {
+					r.handleEnding(p, now)
+				} else {
+					p.handleReservation(message, now)
+				}
+			})
 		}
 		return err
 	case wire.TypeAccessNotice:
