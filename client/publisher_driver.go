@@ -15,6 +15,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/clientcore/publishing"
 	"github.com/vokalo-live/vokalo/internal/clientcore/race"
 	"github.com/vokalo-live/vokalo/internal/platform/alarm"
+	"github.com/vokalo-live/vokalo/internal/platform/rawio"
 	"github.com/vokalo-live/vokalo/internal/platform/retransmit"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -29,7 +30,7 @@ type publisherConnection struct {
 	cancel      context.CancelFunc // closes the socket
 	hasOutput   chan struct{}
 	isAbandoned atomic.Bool
-	congestion  congestionControl
+	congestion  *rawio.BBRControl // loss on a radio link starves CUBIC
 }
 
 func (d publisherDriver) Open(connection *publishing.Connection) {
@@ -72,7 +73,7 @@ func (d publisherDriver) dialRelay(
 	connectTime := time.Since(dialedAt)
 	d.callMachine(func(time.Duration) { connection.ConnectTime = connectTime })
 	retransmit.LimitTimeout(socket)
-	handle.congestion = selectCongestionControl(socket)
+	handle.congestion = rawio.SelectBBR(socket)
 	// This skips TLS's closing alert, whose write can block on a stalled link.
 	context.AfterFunc(ctx, func() {
 		if tcp, canReset := socket.(interface{ SetLinger(int) error }); canReset && handle.isAbandoned.Load() {
@@ -147,7 +148,7 @@ var outputPool = sync.Pool{New: func() any { return new([]byte) }}
 func (d publisherDriver) writeOutput(ctx context.Context, connection *publishing.Connection, socket net.Conn) {
 	handle, bitrate := connection.Handle.(*publisherConnection), connection.Request.Broadcast.SumBitrates()
 	for {
-		handle.congestion.restartIfBelow(bitrate)
+		handle.congestion.RestartIfBelow(float64(bitrate) / 8)
 		output := outputPool.Get().(*[]byte)
 		for {
 			d.callQuietly(func(now time.Duration) { *output = d.machine.AppendOutput(now, connection, (*output)[:0]) })

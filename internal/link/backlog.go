@@ -13,6 +13,8 @@ type Backlog interface {
 	Refill()
 	// GetWindow returns the bytes that the link's queue and the kernel may each hold.
 	GetWindow() int
+	// GetRate returns the bytes per second that the link must carry.
+	GetRate() float64
 	// GetDelay returns how long the oldest frame has waited. Heartbeats report it to the peer.
 	GetDelay() time.Duration
 }
@@ -33,11 +35,23 @@ func (c *Conn) waitForKernel(window int) error {
 	if !isTCP {
 		return nil
 	}
+	c.restartCollapsedBBR()
 	if window > 2*c.unsentLimit || 2*window < c.unsentLimit {
 		c.unsentLimit = window
 		socket.LimitUnsent(window)
 	}
 	return socket.WaitUntilWritable()
+}
+
+// maxRestartQueueShare of the heartbeats meet a queue on a path that is short of capacity. BBR is right to slow down there.
+const maxRestartQueueShare = 0.7
+
+// restartCollapsedBBR acts if the socket is paced below the rate of its subscriptions.
+func (c *Conn) restartCollapsedBBR() {
+	backlog := c.getBacklog()
+	if queueShare, _ := c.health.queue.getPeerShare(); backlog != nil && queueShare < maxRestartQueueShare {
+		c.bbr.RestartIfBelow(backlog.GetRate())
+	}
 }
 
 // getBacklog returns nil before SetBacklog.

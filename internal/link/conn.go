@@ -96,6 +96,7 @@ type Conn struct {
 
 	backlog     atomic.Pointer[Backlog]
 	unsentLimit int // owned by the writer
+	bbr         *rawio.BBRControl
 
 	queue     sendQueue
 	closeOnce sync.Once
@@ -122,7 +123,7 @@ func (c *Conn) start(options Options, peerClock time.Duration) {
 	c.health.Start(c.getClock(), peerClock)
 	c.socket.SetDeadline(time.Time{})
 	if socket, ok := c.socket.Conn.(*rawio.Conn); ok {
-		socket.TuneForLongPath()
+		c.bbr = rawio.SelectBBR(socket)
 		retransmit.LimitTimeout(socket)
 		c.health.GetReadDelay = socket.GetSchedulingDelay
 	}
@@ -130,7 +131,10 @@ func (c *Conn) start(options Options, peerClock time.Duration) {
 	if options.BatchReads {
 		c.SetReadBatching(true)
 	}
-	heartbeats := alarm.StartPeriodic(options.HeartbeatInterval, c.sendHeartbeat)
+	heartbeats := alarm.StartPeriodic(options.HeartbeatInterval, func() {
+		c.restartCollapsedBBR() // the writer may be waiting for the kernel
+		c.sendHeartbeat()
+	})
 	go func() {
 		defer heartbeats.Stop()
 		c.runWriter()

@@ -51,11 +51,6 @@ func Wrap(conn net.Conn) net.Conn {
 	return c
 }
 
-// TuneForLongPath applies the function of that name to the connection.
-func (c *Conn) TuneForLongPath() {
-	c.raw.Control(func(descriptor uintptr) { TuneForLongPath(int(descriptor)) }) // fails only if the connection is closed
-}
-
 func (c *Conn) attemptRead(descriptor uintptr) bool {
 	t := &c.reading
 	t.size, t.err = Read(int(descriptor), t.data)

@@ -1,47 +1,50 @@
-package client
+package rawio
 
 import (
 	"net"
+	"sync"
 	"syscall"
 	"time"
-
-	"github.com/vokalo-live/vokalo/internal/platform/rawio"
 )
 
 // Live media leaves the path idle between chunks, and one loss can then cut BBR's estimate to a hundredth, from which it
 // needs 3 s to return. So BBR is restarted. The interval doubles while that does not help, as on a narrow uplink.
 const minRestartInterval, maxRestartInterval = 500 * time.Millisecond, 16 * time.Second
 
-// congestionControl is that of one connection. One goroutine uses it at a time.
-type congestionControl struct {
-	socket   syscall.RawConn // nil without BBR
+// BBRControl restarts the congestion control of one connection. A nil BBRControl is that of a connection without BBR.
+type BBRControl struct {
+	socket syscall.RawConn
+
+	mutex    sync.Mutex
 	restarts restartSchedule
 }
 
-// selectCongestionControl selects BBR on a long path where the host allows it, since loss on a radio link starves CUBIC.
-func selectCongestionControl(socket net.Conn) (control congestionControl) {
+// SelectBBR applies TuneForLongPath to socket, and returns nil unless that has selected BBR.
+func SelectBBR(socket net.Conn) (control *BBRControl) {
 	system, isSystem := socket.(syscall.Conn)
 	if !isSystem {
-		return control
+		return nil
 	}
 	if raw, err := system.SyscallConn(); err == nil {
 		raw.Control(func(descriptor uintptr) {
-			if rawio.TuneForLongPath(int(descriptor)) {
-				control.socket = raw
+			if TuneForLongPath(int(descriptor)) {
+				control = &BBRControl{socket: raw}
 			}
 		})
 	}
 	return control
 }
 
-// restartIfBelow restarts BBR if it holds bytes back at less than bitrate.
-func (c *congestionControl) restartIfBelow(bitrate uint64) {
-	if c.socket == nil {
+// RestartIfBelow restarts BBR if it holds bytes back at less than rate, in bytes per second.
+func (c *BBRControl) RestartIfBelow(rate float64) {
+	if c == nil {
 		return
 	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	c.socket.Control(func(descriptor uintptr) {
-		if rawio.IsHeldByPacing(int(descriptor), float64(bitrate)/8) && c.restarts.takeTurn(time.Now()) {
-			rawio.TuneForLongPath(int(descriptor))
+		if IsHeldByPacing(int(descriptor), rate) && c.restarts.takeTurn(time.Now()) {
+			TuneForLongPath(int(descriptor))
 		}
 	})
 }
