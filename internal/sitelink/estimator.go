@@ -64,7 +64,9 @@ const (
 	maxKnownGrowth = 0.06
 	// The viewers' limits fall to 0 over viewerYieldTime of saturation.
 	viewerYieldTime = 8 * time.Second
-	shortageTime    = time.Second
+	// After shortageTime of it, copies that take over shortCopyShare of what it delivers leave no rate for its backlog.
+	shortageTime   = 2 * time.Second
+	shortCopyShare = 0.97
 )
 
 // Config is what is known of the link without measurement.
@@ -211,7 +213,7 @@ func (e *Estimator) judgeShortage(budget *Budget, copyRate float64, latest pastU
 		return
 	}
 	budget.CrowdCopyLimit = budget.TailCopyLimit
-	if e.ceiling.hasQueuedFor(shortageTime, latest) && copyRate > crowdCopyShare*e.ceiling.rate {
+	if e.ceiling.hasQueuedFor(shortageTime, latest) && copyRate > shortCopyShare*e.ceiling.rate {
 		e.areCopiesShort, budget.ExcessCopyShare = true, 1-tailCopyShare*e.ceiling.rate/copyRate
 	}
 	budget.AreCopiesShort = e.areCopiesShort

@@ -9,6 +9,8 @@ import (
 )
 
 const (
+	// With fewer than prefetchAudience viewers, all too often leave before a segment is complete, which wastes its parts.
+	prefetchAudience = 5
 	// The sources' link is bursty from a queue in burstyShare of the ticks, until that falls to smoothShare.
 	burstyShare = 0.2
 	smoothShare = 0.02
@@ -34,12 +36,11 @@ func (r *Router) mayPrefetch(current *route) bool {
 	return r.bursts.isBursty && !current.secondFeed.isNeeded
 }
 
-// updatePrefetches follows a new count of the audiences. The long tail's viewers too often leave before a
-// segment is complete, which wastes its parts. For that reason no prefetch starts on a link that lacks capacity either.
+// updatePrefetches follows a new count of the audiences. No prefetch starts on a link that lacks capacity.
 func (r *Router) updatePrefetches(now time.Time) {
 	hasCapacity := !r.recovery.isSiteLimited && !r.recovery.isLinkFull(now)
 	for _, each := range r.routes {
-		each.needsPrefetch = r.mayPrefetch(each) && hasCapacity && live.IsPopular(each.audience)
+		each.needsPrefetch = r.mayPrefetch(each) && hasCapacity && each.audience >= prefetchAudience
 		isPrefetching := !each.hasParts && slices.ContainsFunc(each.paths, (*path).hasParts)
 		if each.needsPrefetch || isPrefetching {
 			r.reconcileRoute(each, now)

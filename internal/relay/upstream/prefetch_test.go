@@ -5,8 +5,6 @@ import (
 	"time"
 )
 
-const popularAudience = 8
-
 // runBursts has both parents queue for half of each second.
 func (n *network) runBursts(secondCount int) {
 	for range secondCount {
@@ -27,12 +25,12 @@ func (v *viewer) expectPrefetch(isExpected bool) {
 func TestOnlyPopularStreamsOnABurstyLinkArePrefetched(t *testing.T) {
 	n := newNetwork(t, 1)
 	v, _ := n.startViewer(false)
-	v.setAudience(popularAudience)
+	v.setAudience(prefetchAudience)
 	v.expectPrefetch(false)
-	v.setAudience(popularAudience - 1)
+	v.setAudience(prefetchAudience - 1)
 	n.runBursts(5)
 	v.expectPrefetch(false)
-	v.setAudience(popularAudience)
+	v.setAudience(prefetchAudience)
 	v.expectPrefetch(true)
 	v.setAudience(1)
 	v.expectPrefetch(true)
@@ -44,7 +42,7 @@ func TestOnlyPopularStreamsOnABurstyLinkArePrefetched(t *testing.T) {
 func TestCrowdIsNotPrefetched(t *testing.T) {
 	n := newNetwork(t, 1)
 	v, _ := n.startViewer(false)
-	v.setAudience(popularAudience)
+	v.setAudience(prefetchAudience)
 	n.runBursts(5)
 	v.expectPrefetch(true)
 	v.setAudience(secondFeedAudience)
@@ -56,7 +54,7 @@ func TestPrefetchedStreamFailsOverWithinASegment(t *testing.T) {
 	for offset := time.Duration(0); offset < time.Second; offset += chunkDuration {
 		n := newNetwork(t, 1)
 		v, parent := n.startViewer(false)
-		v.setAudience(popularAudience)
+		v.setAudience(prefetchAudience)
 		n.runBursts(5)
 		v.expectPrefetch(true)
 		n.run(offset)
