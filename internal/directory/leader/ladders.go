@@ -29,9 +29,10 @@ func (t *Tracker) UpdateLadderStreams(replicated *state.State, wallTime time.Tim
 		limit += session.Report.Limit
 	}
 	audiences := map[string]int{}
-	for name, total := range t.scanTotals() {
+	for name := range t.streamSets.watched {
+		total := t.streams.Get(name)
 		rate := float64(total.ViewerCount) * float64(total.Bitrates.Highest) / 8
-		if total.ViewerCount >= hotViewerCount || total.ViewerCount >= minHotViewerCount && rate >= hotCapacityShare*limit {
+		if total.ViewerCount >= hotViewerCount || rate >= hotCapacityShare*limit {
 			audiences[name] = total.ViewerCount
 		}
 	}

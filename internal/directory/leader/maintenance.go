@@ -144,19 +144,14 @@ func getCondition(node *state.Node, session *Session, now time.Duration) placeme
 }
 
 // listLargeStreams returns the streams whose fan-out might need an extra slot.
-func (t *Tracker) listLargeStreams() (names []string) {
+func (t *Tracker) listLargeStreams() []string {
 	slowestRate := math.Inf(1)
 	for _, session := range t.sessions {
 		if session.node.Role == topology.RoleRelay {
 			slowestRate = min(slowestRate, session.node.EgressRate)
 		}
 	}
-	for name, total := range t.scanTotals() {
-		if float64(total.ParentRate) > placement.AddShare*slowestRate {
-			names = append(names, name)
-		}
-	}
-	return names
+	return t.listFannedOutStreams(placement.AddShare * slowestRate)
 }
 
 // listHotStreams returns, in name order, largeStreams and the streams that have extra slots.

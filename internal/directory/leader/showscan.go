@@ -31,7 +31,7 @@ func (t *Tracker) listShowCandidates(replicated *state.State, inputs map[string]
 	t.Lock.Lock()
 	basis := showScanBasis{replicated, replicated.Version, replicated.InheritedEpochBound}
 	names, logPosition, isLogComplete := replicated.ListChangedStreams(previous.logPosition)
-	names = slices.AppendSeq(names, maps.Keys(t.irregularStreams))
+	names = slices.AppendSeq(names, maps.Keys(t.streamSets.irregular))
 	openShows := replicated.Shows
 	t.Lock.Unlock()
 	t.showScan = showScan{basis: basis, logPosition: logPosition, inputs: inputs}

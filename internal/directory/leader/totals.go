@@ -98,7 +98,7 @@ func (t *Tracker) sumNextStream(change *reportChange) {
 	if added == removed {
 		return
 	}
-	wasIrregular := total.isIrregular()
+	previous := t.streamSets.classifyTotal(total)
 	total.reportCount += added.reportCount - removed.reportCount
 	total.ViewerCount += added.ViewerCount - removed.ViewerCount
 	total.ParentRate += added.ParentRate - removed.ParentRate
@@ -113,10 +113,8 @@ func (t *Tracker) sumNextStream(change *reportChange) {
 	if total.reportCount == 0 {
 		delete(t.streams.byName, name)
 	}
-	if total.isIrregular() && !wasIrregular {
-		t.irregularStreams[name] = struct{}{}
-	} else if wasIrregular && !total.isIrregular() {
-		delete(t.irregularStreams, name)
+	if next := t.streamSets.classifyTotal(total); next != previous {
+		t.streamSets.setMembership(name, next)
 	}
 }
 
@@ -127,24 +125,6 @@ func (t *Tracker) openTotal(name string) *StreamTotal {
 		t.streams.byName[name] = total
 	}
 	return total
-}
-
-func (s *StreamTotal) isIrregular() bool {
-	return s.reportCount > 0 && (s.OriginCount <= s.InterruptedCount || s.SlowCount > 0)
-}
-
-// ListIrregularStreams returns the number of streams that are simply live, and the names of the other streams that a
-// node reports or that have an open show. isKnown is false until PlanShows has listed the latter.
-func (t *Tracker) ListIrregularStreams() (liveCount int, names []string, isKnown bool) {
-	names = slices.Collect(maps.Keys(t.irregularStreams))
-	for _, shows := range t.inputlessShows {
-		for _, name := range shows {
-			if _, isReported := t.streams.byName[name]; !isReported {
-				names = append(names, name)
-			}
-		}
-	}
-	return t.streams.Len() - len(t.irregularStreams), names, t.inputlessShows != nil
 }
 
 // convertReport returns one report's share of a total.

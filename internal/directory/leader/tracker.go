@@ -101,15 +101,14 @@ type StreamTotal struct {
 // Tracker holds the soft state of one term.
 type Tracker struct {
 	// Lock, if the driver has one, guards the tracker and the state. The caller of a method holds it unless the method
-	// says otherwise. PlanMaintenance, UpdateLadderStreams and SumReports release it between batches.
+	// says otherwise. PlanMaintenance and SumReports release it between batches.
 	Lock sync.Locker
 
 	checkpoints checkpointCache
 	sessions    map[string]*Session
 	streams     StreamTotals
-	// irregularStreams are those of streams that are slow, or of which no origin receives input.
-	irregularStreams map[string]struct{}
-	random           *rand.Rand
+	streamSets  streamSets
+	random      *rand.Rand
 	// massSilenceStart is the last time at which no node or most nodes were being heard.
 	massSilenceStart time.Duration
 	// idle and settled describe the last PlanMaintenance.
@@ -143,7 +142,7 @@ type Tracker struct {
 func NewTracker(random *rand.Rand) *Tracker {
 	return &Tracker{
 		Lock: scan.NoLock{}, sessions: map[string]*Session{}, streams: StreamTotals{map[string]*StreamTotal{}}, random: random,
-		irregularStreams: map[string]struct{}{},
+		streamSets: newStreamSets(),
 	}
 }
 
