@@ -14,6 +14,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/config"
 	"github.com/vokalo-live/vokalo/internal/directory/autoscale/provider"
 	"github.com/vokalo-live/vokalo/internal/httpserver"
+	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -37,6 +38,9 @@ func checkResources(ctx context.Context, role topology.Role, node config.Node, w
 	case topology.RoleRelay:
 		faults, err = checkCertificate(node.Relay.TLS, node.Relay.PublicURL, node.Relay.ResumeURL)
 		addResult("relay.tls", faults, err)
+		for _, warning := range delivery.CheckHost() {
+			fmt.Fprintf(warnings, "warning: host: %s\n", warning)
+		}
 	case topology.RoleDirectory:
 		faults, err = checkCertificate(node.Directory.TLS, node.Directory.AdminURL)
 		addResult("directory.tls", faults, err)
