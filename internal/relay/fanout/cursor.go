@@ -14,6 +14,9 @@ const (
 	// A viewer whose segment expires within repeatedSkipDistance segments of a gap is skipped to the newest one. Its relay
 	// cannot keep up, and a backlog that stays just below timing.MaxSegmentAge would take a full link a long time to clear.
 	repeatedSkipDistance = 10
+	// A viewer that cannot keep up skips a segment that ended maxOverloadedAge ago, if a later one starts with a keyframe.
+	// It must miss some segments anyway, and the others then arrive on time.
+	maxOverloadedAge = 300 * time.Millisecond
 )
 
 // cursor is a viewer's position in its stream. It alone decides what a viewer
@@ -21,6 +24,8 @@ const (
 type cursor struct {
 	sequence segment.Sequence // last sent or skipped; 0 before the first segment
 	afterGap segment.Sequence // the first segment sent after the latest gap; 0 if none
+	// afterSlowGap is the same for the gaps that its own backlog has caused.
+	afterSlowGap segment.Sequence
 	// firstEpoch is the lowest that the viewer may be sent. In an earlier one, its index may name another rendition.
 	firstEpoch uint32
 	// partCount parts of the next sequence have been sent. They are of partRendition, and end with partChecksum.
@@ -31,6 +36,7 @@ type cursor struct {
 	joinedAt      time.Time // when the viewer entered its current rendition here
 	isResumed     bool      // it was admitted earlier, elsewhere, so even without a sequence it is owed all that is still on time
 	isSlow        bool      // its socket has been full since its last segment
+	hasBacklog    bool      // its socket holds segments that it has not received
 	isStarted     bool      // it has been sent a segment by this relay
 }
 
@@ -90,6 +96,12 @@ func (c *cursor) selectNext(window live.Window, now time.Time) step {
 	for index < newest && (now.Sub(window[index].EndedAt) > timing.MaxSegmentAge || isExpired && skipsToNewest) {
 		index, isExpired, reason = index+1, true, segment.GapUnavailable
 	}
+	isSlow := c.isSlow
+	if c.isOverloaded() && c.partCount == 0 && now.Sub(window[index].EndedAt) > maxOverloadedAge {
+		if offset := findLastKeyframe(window[index:]); offset > 0 {
+			index, isSlow = index+offset, true
+		}
+	}
 	entry := window[index]
 	if c.sequence == 0 || entry.Sequence == c.sequence+1 {
 		return step{entry: entry, firstPart: c.partCount}
@@ -98,7 +110,7 @@ func (c *cursor) selectNext(window live.Window, now time.Time) step {
 	switch {
 	case isRestart:
 		reason = segment.GapRestart
-	case c.isSlow:
+	case isSlow:
 		reason = segment.GapSlowConsumer
 	}
 	// Wait only for a predecessor that could still arrive, and only while waiting does not make entry late.
@@ -108,10 +120,24 @@ func (c *cursor) selectNext(window live.Window, now time.Time) step {
 		deadline = c.joinedAt
 	}
 	deadline = deadline.Add(live.HoleTimeout)
-	if lacksPredecessor && !c.isSlow && now.Before(deadline) && now.Sub(entry.EndedAt) < timing.MaxSegmentAge-live.HoleTimeout {
+	if lacksPredecessor && !isSlow && now.Before(deadline) && now.Sub(entry.EndedAt) < timing.MaxSegmentAge-live.HoleTimeout {
 		return step{retryAt: deadline}
 	}
 	return step{entry: entry, gap: segment.Gap{First: c.sequence + 1, Last: entry.Sequence - 1, Reason: reason}}
+}
+
+// isOverloaded reports whether the viewer's connection has lately been too slow for its rendition, and still is behind.
+func (c *cursor) isOverloaded() bool {
+	return c.hasBacklog && c.afterSlowGap != 0 && c.sequence < c.afterSlowGap+repeatedSkipDistance
+}
+
+// findLastKeyframe returns the index of the last entry that starts with a keyframe, or -1.
+func findLastKeyframe(window live.Window) int {
+	index := len(window) - 1
+	for index >= 0 && !window[index].Independent {
+		index--
+	}
+	return index
 }
 
 // skipTo returns the gap up to the last sequence of a broadcast that is over. Its Reason is 0 if nothing is owed.
@@ -129,6 +155,9 @@ func (c *cursor) skipTo(last segment.Sequence) (gap segment.Gap) {
 func (c *cursor) advance(entry *live.Entry, endPart int) (isComplete bool) {
 	if c.isStarted && entry.Sequence > c.sequence+1 {
 		c.afterGap = entry.Sequence
+		if c.isSlow || c.isOverloaded() {
+			c.afterSlowGap = entry.Sequence
+		}
 	}
 	c.sequence, c.partCount, c.isSlow, c.isStarted = entry.Sequence, 0, false, true
 	if isComplete = entry.IsComplete && endPart == len(entry.Boundaries); !isComplete {

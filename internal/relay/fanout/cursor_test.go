@@ -31,6 +31,12 @@ func TestSelectNext(t *testing.T) {
 	slow.isSlow = true
 	skipped := at(1)
 	skipped.advance(newWindow(3)[0], 1)
+	overloaded := slow
+	overloaded.advance(newWindow(3)[0], 1)
+	recovered := overloaded
+	overloaded.hasBacklog = true
+	keyframes := newWindow(4, 5, 6)
+	keyframes[0].Independent, keyframes[1].Independent = true, true
 	for name, test := range map[string]struct {
 		cursor         cursor
 		window         live.Window
@@ -38,19 +44,22 @@ func TestSelectNext(t *testing.T) {
 		expectedIndex  int
 		expectedReason segment.GapReason
 	}{
-		"continues":                          {at(4), newWindow(4, 5, 6), 6, 5, 0},
-		"is up to date":                      {at(6), newWindow(5, 6), 6.5, nothing, 0},
-		"newcomer starts at the newest":      {cursor{joinedAt: getTime(6.5)}, newWindow(4, 5, 6), 6.5, 6, 0},
-		"newcomer is owed later arrivals":    {cursor{joinedAt: getTime(4.5)}, newWindow(4, 5, 6), 6, 4, 0},
-		"newcomer skips a stale segment":     {cursor{joinedAt: getTime(9)}, newWindow(4), 9, nothing, 0},
-		"resume without a cursor rewinds":    {cursor{joinedAt: getTime(6), isResumed: true}, newWindow(3, 4, 5, 6), 6.3, 4, 0},
-		"waits for a hole":                   {at(4), newWindow(4, 6), 6.1, wait, 0},
-		"marks a lasting hole":               {at(4), newWindow(4, 6), 6.9, 6, segment.GapSource},
-		"skips only what is too old":         {at(1), newWindow(2, 3, 4, 5), 5.5, 3, segment.GapUnavailable},
-		"skips to live at a second expiry":   {skipped, newWindow(4, 5, 6, 7), 7.5, 7, segment.GapUnavailable},
-		"skips a slow viewer to live":        {slow, newWindow(2, 3, 4, 5), 5.5, 5, segment.GapSlowConsumer},
-		"marks a restart without waiting":    {cursor{sequence: 7, isStarted: true}, newWindow(0), 0, 0, segment.GapRestart},
-		"sends the newest even if it is old": {at(1), newWindow(2), 9, 2, 0},
+		"continues":                           {at(4), newWindow(4, 5, 6), 6, 5, 0},
+		"is up to date":                       {at(6), newWindow(5, 6), 6.5, nothing, 0},
+		"newcomer starts at the newest":       {cursor{joinedAt: getTime(6.5)}, newWindow(4, 5, 6), 6.5, 6, 0},
+		"newcomer is owed later arrivals":     {cursor{joinedAt: getTime(4.5)}, newWindow(4, 5, 6), 6, 4, 0},
+		"newcomer skips a stale segment":      {cursor{joinedAt: getTime(9)}, newWindow(4), 9, nothing, 0},
+		"resume without a cursor rewinds":     {cursor{joinedAt: getTime(6), isResumed: true}, newWindow(3, 4, 5, 6), 6.3, 4, 0},
+		"waits for a hole":                    {at(4), newWindow(4, 6), 6.1, wait, 0},
+		"marks a lasting hole":                {at(4), newWindow(4, 6), 6.9, 6, segment.GapSource},
+		"skips only what is too old":          {at(1), newWindow(2, 3, 4, 5), 5.5, 3, segment.GapUnavailable},
+		"skips to live at a second expiry":    {skipped, newWindow(4, 5, 6, 7), 7.5, 7, segment.GapUnavailable},
+		"skips a slow viewer to live":         {slow, newWindow(2, 3, 4, 5), 5.5, 5, segment.GapSlowConsumer},
+		"keeps an overloaded viewer on time":  {overloaded, keyframes, 6, 5, segment.GapSlowConsumer},
+		"skips it only to a keyframe":         {overloaded, newWindow(4, 5, 6), 6, 4, 0},
+		"skips nothing once it has recovered": {recovered, keyframes, 6, 4, 0},
+		"marks a restart without waiting":     {cursor{sequence: 7, isStarted: true}, newWindow(0), 0, 0, segment.GapRestart},
+		"sends the newest even if it is old":  {at(1), newWindow(2), 9, 2, 0},
 	} {
 		next, index := test.cursor.selectNext(test.window, getTime(test.now)), nothing
 		if next.entry != nil {

@@ -85,6 +85,7 @@ func (v *Viewer) keepsUp(now time.Time) bool {
 
 // selectNext also completes an upgrade, if the next record starts a segment with a keyframe.
 func (v *Viewer) selectNext(now time.Time) step {
+	v.cursor.hasBacklog = v.exchange.HasBacklog()
 	next := v.cursor.selectNext(v.group.window, now)
 	// A segment can precede its epoch's status, if that is an end. Its index may name another rendition; see followBroadcast.
 	if next.entry != nil && next.entry.Sequence.Epoch() > v.epoch {
@@ -109,6 +110,9 @@ func (v *Viewer) canChangeRendition(next step) bool {
 
 // getBacklogLimit returns the argument of delivery.Exchange.IsBacklogAbove.
 func (v *Viewer) getBacklogLimit(next step) int {
+	if window := v.group.window; v.cursor.isOverloaded() { // half a segment keeps the path busy until the next retry
+		return len(window[0].Payload) / 2
+	}
 	if v.cursor.hasParts {
 		return 0
 	}
