@@ -87,3 +87,17 @@ func TestPartsAreGivenUpOnALongPathAndTakenUpAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestStartLimitHoldsUntilThePathIsMeasured(t *testing.T) {
+	for roundTrip, expected := range map[float64]int{0: 1, 0.18: 0} {
+		policy := NewStepDownPolicy()
+		policy.LimitStart(600e3)
+		policy.SetRoundTrip(roundTrip)
+		if index := playSegments(policy, startHoldSeconds-1, 2e6); index != 0 {
+			t.Errorf("at a round trip of %g s, chose %d before the measurement, expected 0", roundTrip, index)
+		}
+		if index := playSegments(policy, 1, 2e6); index != expected {
+			t.Errorf("at a round trip of %g s, chose %d, expected %d", roundTrip, index, expected)
+		}
+	}
+}
