@@ -8,6 +8,7 @@ import (
 	"flag"
 	"fmt"
 	"log/slog"
+	"net/netip"
 	"os"
 	"os/exec"
 	"os/signal"
@@ -26,8 +27,11 @@ import (
 
 const (
 	stream       = "latency"
+	otherStream  = "swipe"
 	edgeCount    = 6
 	startTimeout = 45 * time.Second
+	// onAirTime lets every server fill its playlist before the first player starts.
+	onAirTime = 10 * time.Second
 	// warmUpTime lets every player finish catching up after its join.
 	warmUpTime = 15 * time.Second
 	// faultInterval is longer than the player's window of arrival times, so each fault is a single failure.
@@ -40,6 +44,7 @@ const (
 type options struct {
 	executable, srsPath, mediaMTXPath, moduleDirectory string
 	duration                                           time.Duration
+	path                                               scenario.PathClass
 }
 
 func main() {
@@ -49,10 +54,22 @@ func main() {
 	flag.StringVar(&o.mediaMTXPath, "mediamtx", "", "a MediaMTX binary, to measure its Low-Latency HLS too")
 	flag.StringVar(&o.moduleDirectory, "modules", "web/node_modules", "the directory with hls.js and mpegts.js")
 	flag.DurationVar(&o.duration, "duration", 30*time.Second, "length of the measurement without faults")
+	flag.Float64Var(&o.path.RoundTripMs, "rtt-ms", 0, "the browsers' round trip; the relays then serve HTTPS")
+	flag.Float64Var(&o.path.JitterMs, "jitter-ms", 0, "the range of each direction's delay, with -rtt-ms")
+	flag.Float64Var(&o.path.LossPercent, "loss-percent", 0, "the loss in each direction, with -rtt-ms")
 	flag.Parse()
+	if o.path.RoundTripMs > 0 && !network.IsIsolated() {
+		code, err := network.RunIsolated(os.Args[1:])
+		exitOnError(err)
+		os.Exit(code)
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	if err := runBenchmark(ctx, o); err != nil {
+	exitOnError(runBenchmark(ctx, o))
+}
+
+func exitOnError(err error) {
+	if err != nil {
 		fmt.Fprintln(os.Stderr, "bench-latency:", err)
 		os.Exit(1)
 	}
@@ -64,20 +81,36 @@ func runBenchmark(ctx context.Context, o options) error {
 		return err
 	}
 	defer os.RemoveAll(directory)
-	local, err := startCluster(ctx, o.executable)
+	links, line, err := startNetwork(o)
+	if err != nil {
+		return err
+	}
+	if line != nil {
+		defer stopDelayLine(line)
+	}
+	local, err := startCluster(ctx, o, links)
 	if err != nil {
 		return err
 	}
 	defer local.Close()
-	token, err := local.SignToken(auth.ScopePublish, stream)
-	if err != nil {
-		return err
+	if line != nil {
+		if err := delayBrowsers(line, local); err != nil {
+			return err
+		}
 	}
-	edgeURLs := strings.Join(local.ListAddresses(scenario.TierEdge, cluster.GetPublicURL), ",")
-	outputs := []string{"rtmp://" + local.ListAddresses(scenario.TierCentral, cluster.GetRTMPAddress)[0] + "/live/" + stream + "?token=" + token}
+	var outputs []string
+	for _, name := range []string{stream, otherStream} {
+		token, err := local.SignToken(auth.ScopePublish, name)
+		if err != nil {
+			return err
+		}
+		address := local.ListAddresses(scenario.TierCentral, cluster.GetRTMPAddress)[0]
+		outputs = append(outputs, "rtmp://"+address+"/live/"+name+"?token="+token)
+	}
+	edgeURLs := strings.Join(local.ListAddresses(scenario.TierEdge, local.GetRelayURL), ",")
 	contenders := []contender{{"vokalo smooth", "smooth", edgeURLs}, {"vokalo realtime", "realtime", edgeURLs}, {"vokalo LL-HLS, hls.js", "hls", edgeURLs}}
-	for _, p := range listPeers(o) {
-		publishURL, played, stop, err := p.start(directory)
+	for index, p := range listPeers(o) {
+		publishURL, played, stop, err := p.start(directory, links, len(local.ListNodes())+index)
 		if err != nil {
 			return fmt.Errorf("start %s: %w", p.path, err)
 		}
@@ -90,6 +123,7 @@ func runBenchmark(ctx context.Context, o options) error {
 	}
 	defer stopEncoder()
 
+	time.Sleep(onAirTime)
 	site := servePages(o.moduleDirectory)
 	defer site.Close()
 	var pages []*page
@@ -110,11 +144,15 @@ func runBenchmark(ctx context.Context, o options) error {
 	}
 	fmt.Printf("%-30s %s\n", fmt.Sprintf("idle link, %v", o.duration), measurementHeader)
 	for index, p := range pages {
-		if fmt.Printf("%-30s %s\n", p.name, idle[index]); index > 0 {
-			p.close()
-		}
+		fmt.Printf("%-30s %s\n", p.name, idle[index])
+	}
+	for _, p := range pages[1:] {
+		p.close()
 	}
 	faulty, err := measureFaults(ctx, local, pages[0])
+	if err == nil {
+		err = measureSwipes(ctx, pages[0])
+	}
 	if err == nil {
 		fmt.Printf("realtime_stalls=%d smooth_stalls=%d\n", idle[1].StallCount, idle[0].StallCount+faulty.StallCount)
 		fmt.Printf("realtime_p50_s=%.3f smooth_p50_s=%.3f\n", getQuantile(idle[1].Delays, 0.5), getQuantile(faulty.Delays, 0.5))
@@ -122,15 +160,19 @@ func runBenchmark(ctx context.Context, o options) error {
 	return err
 }
 
-func startCluster(ctx context.Context, executable string) (*cluster.Cluster, error) {
+func startCluster(ctx context.Context, o options, links network.Network) (*cluster.Cluster, error) {
 	description := cluster.NewLocalTopology(edgeCount, 1000)
 	description.Topology.Cloud = nil
+	if o.path.RoundTripMs > 0 {
+		description.Topology.TLS = &scenario.TLS{Key: scenario.KeyECDSA}
+	}
 	layout, err := cluster.NewLayout(description, []cluster.Host{{}})
 	if err != nil {
 		return nil, err
 	}
 	local, err := cluster.New(cluster.Options{
-		Scenario: description, Layout: layout, Network: network.NewLoopback(), Logger: slog.New(slog.DiscardHandler), Executable: executable, EnableRTMP: true,
+		Scenario: description, Layout: layout, Network: links, Logger: slog.New(slog.DiscardHandler),
+		Executable: o.executable, EnableRTMP: true,
 	})
 	if err != nil {
 		return nil, err
@@ -156,14 +198,14 @@ func startEncoder(ctx context.Context, outputs []string) (stop func(), err error
 		return nil, err
 	}
 	go camera.WritePictures(ctx, input)
-	return startProcess(command)
+	return newStopper(command), command.Start()
 }
 
-func startProcess(command *exec.Cmd) (stop func(), err error) {
+func newStopper(command *exec.Cmd) (stop func()) {
 	return func() {
 		command.Process.Kill()
 		command.Wait()
-	}, command.Start()
+	}
 }
 
 // measureFaults applies each fault to the relay that p plays from, and returns the measurement over all of them.
@@ -186,7 +228,12 @@ func measureFaults(ctx context.Context, local *cluster.Cluster, p *page) (total 
 	} {
 		relay, err := evaluateScript[string](p, "player.relay")
 		nodes := local.ListNodes()
-		index := slices.IndexFunc(nodes, func(node *cluster.Node) bool { return cluster.GetPublicURL(node.Link.GetEndpoint()) == relay })
+		_, host, _ := strings.Cut(relay, "://")
+		address, _ := netip.ParseAddrPort(host) // an invalid one matches no node
+		index := slices.IndexFunc(nodes, func(node *cluster.Node) bool {
+			public := node.Link.GetEndpoint().GetListenAddress(network.PublicPortOffset)
+			return public == network.GetPublicAddress(address).String()
+		})
 		if index < 0 {
 			return total, errors.Join(fmt.Errorf("no node has the player's relay URL %q", relay), err)
 		}

@@ -35,13 +35,18 @@ type measurement struct {
 	BufferTimes  []float64 // of each frame, from when it was appended until it is on the screen
 	StallCount   int       // "waiting" events, which seeks cause too
 	LongestFrame float64   // the longest time for which one picture stayed
+	FrozenTime   float64   // the sum of those times that exceed 0.3 s
+	Duration     float64
+	FirstPicture float64 // from the start of the player
 }
 
-const measurementHeader = " p50 s  p99 s  max s  buffered s  stalls  longest frame s  frames"
+const measurementHeader = " p50 s  p99 s  max s  buffered s  stalls  longest frame s  frames  frozen %  first picture s"
 
 func (m measurement) String() string {
-	return fmt.Sprintf("%6.3f %6.3f %6.3f %11.3f %7d %16.3f %7d", getQuantile(m.Delays, 0.5), getQuantile(m.Delays, 0.99), getQuantile(m.Delays, 1),
-		getQuantile(m.BufferTimes, 0.5), m.StallCount, m.LongestFrame, len(m.Delays))
+	return fmt.Sprintf("%6.3f %6.3f %6.3f %11.3f %7d %16.3f %7d %9.3f %16.3f",
+		getQuantile(m.Delays, 0.5), getQuantile(m.Delays, 0.99), getQuantile(m.Delays, 1),
+		getQuantile(m.BufferTimes, 0.5), m.StallCount, m.LongestFrame, len(m.Delays),
+		100*m.FrozenTime/m.Duration, m.FirstPicture)
 }
 
 func getQuantile(values []float64, quantile float64) float64 {
@@ -63,7 +68,8 @@ func openPage(ctx context.Context, parentDirectory, siteURL string, c contender)
 		return nil, err
 	}
 	allocator, stopBrowser := chromedp.NewExecAllocator(ctx, append(chromedp.DefaultExecAllocatorOptions[:], chromedp.Env("TMPDIR="+directory),
-		chromedp.UserDataDir(directory), chromedp.Flag("autoplay-policy", "no-user-gesture-required"), chromedp.WSURLReadTimeout(startTimeout))...)
+		chromedp.UserDataDir(directory), chromedp.Flag("autoplay-policy", "no-user-gesture-required"), chromedp.WSURLReadTimeout(startTimeout),
+		chromedp.IgnoreCertErrors)...)
 	tab, _ := chromedp.NewContext(allocator) // it ends with allocator
 	p := &page{contender: c, ctx: tab, close: stopBrowser}
 	query := url.Values{"player": {c.player}, "source": {c.source}, "stream": {stream}}

@@ -3,10 +3,14 @@
 import { Player } from "/player/player.js";
 
 const STAMP_BIT_COUNT = 20;
+const MIN_FREEZE_SECONDS = 0.3;
 const video = document.querySelector("video");
 const { player: playerName, source, stream } = Object.fromEntries(new URLSearchParams(location.search));
 const context = new OffscreenCanvas(STAMP_BIT_COUNT * 8, 16).getContext("2d", { willReadFrequently: true });
-const newMeasurement = () => ({ delays: [], bufferTimes: [], stallCount: 0, longestFrame: 0 });
+const newMeasurement = () => ({ delays: [], bufferTimes: [], stallCount: 0, longestFrame: 0, frozenTime: 0 });
+const startedAt = performance.now();
+let measuredSince = startedAt;
+let firstPictureSeconds = 0;
 let measurement = newMeasurement();
 let previousDisplayTime = performance.now();
 /** The end of the buffer after each append, oldest first. */
@@ -40,7 +44,10 @@ function recordFrame(_, { expectedDisplayTime, mediaTime }) {
     appends.shift();
   }
   measurement.bufferTimes.push((displayTime - appends[0].time) / 1000);
-  measurement.longestFrame = Math.max(measurement.longestFrame, (displayTime - previousDisplayTime) / 1000);
+  const frameSeconds = (displayTime - previousDisplayTime) / 1000;
+  measurement.longestFrame = Math.max(measurement.longestFrame, frameSeconds);
+  measurement.frozenTime += frameSeconds > MIN_FREEZE_SECONDS ? frameSeconds : 0;
+  firstPictureSeconds ||= (displayTime - startedAt) / 1000;
   previousDisplayTime = displayTime;
   video.requestVideoFrameCallback(recordFrame);
 }
@@ -50,8 +57,22 @@ video.addEventListener("waiting", () => measurement.stallCount++);
 globalThis.firstPicture = new Promise((resolve) => video.requestVideoFrameCallback(() => resolve(true)));
 globalThis.takeMeasurement = () => {
   const taken = { ...measurement, longestFrame: Math.max(measurement.longestFrame, (performance.now() - previousDisplayTime) / 1000) };
+  const duration = (performance.now() - measuredSince) / 1000;
   measurement = newMeasurement();
-  return taken;
+  measuredSince = performance.now();
+  return { ...taken, duration, firstPicture: firstPictureSeconds };
+};
+globalThis.measureSwipe = async (name, isPreloaded, delayMs) => {
+  if (isPreloaded) {
+    globalThis.player.preloadStream(name);
+  }
+  await new Promise((resolve) => setTimeout(resolve, delayMs));
+  const swipedAt = performance.now();
+  globalThis.player.setStream(name);
+  await new Promise((resolve) => video.addEventListener("loadstart", resolve, { once: true }));
+  return new Promise((resolve) => {
+    video.requestVideoFrameCallback((_, { expectedDisplayTime }) => resolve((expectedDisplayTime - swipedAt) / 1000));
+  });
 };
 
 const startPlayer = (options) => (globalThis.player = new Player(video, { relays: source.split(","), stream, ...options }));

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/bench/internal/srs"
+	"github.com/vokalo-live/vokalo/internal/lab/cluster"
+	"github.com/vokalo-live/vokalo/internal/lab/cluster/network"
 )
 
 // mediaMTXSettings takes the RTMP and HTTP addresses. Its part and segment durations are MediaMTX's defaults, and equal Vokalo's.
@@ -45,16 +47,15 @@ func listPeers(o options) []peer {
 }
 
 // start returns once the peer accepts connections.
-func (p peer) start(directory string) (publishURL string, played contender, stop func(), err error) {
-	var addresses [2]string
-	for index := range addresses {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			return "", played, nil, err
-		}
-		addresses[index] = listener.Addr().String()
-		listener.Close()
+func (p peer) start(
+	directory string, links network.Network, nodeIndex int,
+) (publishURL string, played contender, stop func(), err error) {
+	link, err := links.Attach(nodeIndex, network.Rates{})
+	if err != nil {
+		return "", played, nil, err
 	}
+	endpoint := link.GetEndpoint()
+	addresses := [...]string{cluster.GetRTMPAddress(endpoint), endpoint.GetListenAddress(network.PublicPortOffset)}
 	settingsPath := filepath.Join(directory, p.player+".yml")
 	if err := os.WriteFile(settingsPath, []byte(p.formatSettings(addresses[0], addresses[1])), 0o600); err != nil {
 		return "", played, nil, err
@@ -65,9 +66,10 @@ func (p peer) start(directory string) (publishURL string, played contender, stop
 	}
 	command := exec.Command(executable, append(p.flags, settingsPath)...)
 	command.Dir, command.Stdout, command.Stderr = directory, os.Stderr, os.Stderr
-	if stop, err = startProcess(command); err != nil {
+	if err := link.StartProcess(command); err != nil {
 		return "", played, nil, err
 	}
+	stop = newStopper(command)
 	for deadline := time.Now().Add(startTimeout); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
 		var conn net.Conn
 		if conn, err = net.Dial("tcp", addresses[0]); err == nil {

@@ -43,6 +43,11 @@ func GetPublicAddress(endpoint network.Endpoint) string {
 // GetPublicURL returns the base URL of a relay, or of a directory replica's admin API.
 func GetPublicURL(endpoint network.Endpoint) string { return "http://" + GetPublicAddress(endpoint) }
 
+// GetResumeAddress returns the host:port of a relay's resume port.
+func GetResumeAddress(endpoint network.Endpoint) string {
+	return endpoint.GetListenAddress(resumePortOffset)
+}
+
 // GetRelayURL is GetPublicURL for a relay of a cluster that may use TLS.
 func (c *Cluster) GetRelayURL(endpoint network.Endpoint) string {
 	if c.certificate.CertificateFile != "" {

@@ -24,6 +24,8 @@ const (
 	coresPerQueue     = 2
 	// delayTable routes every packet into the device, and siteTable those for the site's nodes.
 	delayTable, siteTable = 100, 101
+	// unboundTable is delayTable with a client's source address. Its rules follow those of addRoutes.
+	unboundTable, unboundPriority = 102, 50
 	// pathCongestionControl is the default of Linux and of phones.
 	pathCongestionControl = "cubic"
 )
@@ -142,6 +144,20 @@ func (l *DelayLine) addRoute(table int, destination *net.IPNet) error {
 		return fmt.Errorf("add a route to %s with %s: %w", destination, pathCongestionControl, err)
 	}
 	return nil
+}
+
+// AddUnboundClient gives source to the connections that the launcher and its children make to the given ports of any
+// node. That puts a program which cannot bind GetClientAddress, such as a browser, on a client's path. Call it once.
+func (l *DelayLine) AddUnboundClient(source netip.Addr, ports ...uint16) error {
+	err := netlink.RouteAdd(&netlink.Route{
+		LinkIndex: l.device.Attrs().Index, Dst: convertPrefix(nodePrefix), Src: source.AsSlice(), Table: unboundTable,
+	})
+	for _, port := range ports {
+		rule := newRule(unboundPriority, unboundTable)
+		rule.IifName, rule.Dport = "lo", netlink.NewRulePortRange(port, port)
+		err = errors.Join(err, netlink.RuleAdd(rule))
+	}
+	return err
 }
 
 // addSiteNode puts the site's path in front of the node with the given address.

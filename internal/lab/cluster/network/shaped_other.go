@@ -35,6 +35,9 @@ type DelayLine struct{}
 // StartDelayLine fails outside Linux.
 func StartDelayLine(Network, Paths, uint64, *exec.Cmd) (*DelayLine, error) { return nil, errNeedsLinux }
 
+// AddUnboundClient fails outside Linux.
+func (*DelayLine) AddUnboundClient(netip.Addr, ...uint16) error { return errNeedsLinux }
+
 // Stop does nothing outside Linux.
 func (*DelayLine) Stop() (DelayStatistics, error) { return DelayStatistics{}, nil }
 
