@@ -170,6 +170,7 @@ func (c *Controller) SetLoads(loads *topology.Loads) {
 	c.observeCapacity(loads)
 	c.applyHealthHint(loads)
 	c.updateGatherWeights(loads)
+	c.observeCopySupply(loads)
 }
 
 func (c *Controller) setLoads(loads *topology.Loads) {

@@ -80,6 +80,7 @@ type Controller struct {
 	revocable  revocable
 	queue      queue
 	popularity popularity
+	copySupply copySupply
 	audiences  audienceEstimator
 	leaving    []*ledger.Entry // asked to move within leavingTime
 

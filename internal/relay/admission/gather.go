@@ -63,7 +63,7 @@ func (c *Controller) selectGatherTarget(n *newcomer) *peer {
 		c.audiences.arrivals.add(n.streamHash)
 	}
 	isCarried := n.Rates != nil && !n.Unreserved.Has(n.rendition)
-	if isCarried || !c.isGathered(n) {
+	if isCarried || c.prefersOwnCopy(n) || !c.isGathered(n) {
 		return nil
 	}
 	target, score := c.findGatherTarget(n, func(p *peer) bool {

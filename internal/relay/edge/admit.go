@@ -62,7 +62,7 @@ type Join struct {
 	StaysAtCDN bool
 	// IsRevocable is admission.ViewerRequest.IsRevocable.
 	IsRevocable bool
-	// Path is that of a native viewer.
+	// Path is that of the viewer's connection.
 	Path delivery.Path
 
 	reservation     live.Reservation // what it waits for, or has waited for
@@ -182,6 +182,7 @@ func (c *Core) authenticate(join *Join, now time.Time) error {
 	*query = admission.ViewerRequest{
 		Client:      admission.Client{Stream: request.Stream, Pinned: request.Pinned, Hops: request.Hops},
 		AcceptLower: request.AcceptLower, Current: request.Current, IsRevocable: join.IsRevocable,
+		RoundTrip: join.Path.MinRoundTrip,
 	}
 	query.CanOverflow = c.canOverflow(request)
 	if join.Price != nil {

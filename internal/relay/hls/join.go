@@ -35,8 +35,7 @@ type join struct {
 	// A player that keeps no ticket has its position in the queue kept under identity.
 	keepsTicket bool
 	identity    uint64
-	// startBitrate is multivariant.startBitrate.
-	startBitrate int
+	path        delivery.Path
 }
 
 func (j *join) respond(answer *response) { j.exchange.Respond(answer, delivery.ClassControl) }
@@ -59,6 +58,7 @@ func (s *Server) ServeJoin(x *delivery.Exchange) bool {
 	default:
 		s.restorePosition(j)
 		j.decided = edge.Join{Request: &j.WatchRequest, Price: j.claim.price, StaysAtCDN: !j.claim.canFailOver}
+		j.decided.Path = j.path
 		s.mutex.RLock()
 		j.decided.IsRevocable = s.isRevocable(j.identity)
 		s.mutex.RUnlock()
@@ -82,7 +82,8 @@ func (s *Server) parseJoin(x *delivery.Exchange, stream, rawQuery string) (j *jo
 	}
 	j.Parts, j.CDN = false, wire.CDNAccepted
 	j.claim = claim{hasParts: latency == "low", acceptsGzip: x.AcceptsGzip(), issuedAt: s.Now()}
-	j.adaptToPath(x.MeasurePath())
+	j.path = x.MeasurePath()
+	j.claim.hasParts = j.claim.hasParts && !j.isPathLong()
 	clusterTime, _ := s.Keys.TicketClock.Read(j.claim.issuedAt)
 	j.claim.clusterTime = clusterTime.Truncate(time.Millisecond)
 	j.claim.canFailOver, j.claim.quirk = identifyPlayer(&x.Request)
@@ -252,7 +253,7 @@ func (s *Server) sendOverflow(j *join, directoryURL string) {
 func (s *Server) sendMultivariant(j *join, ticket string, renditions []segment.Rendition) {
 	holders := s.getRelayIndex().chooseHolders(&s.Self, j.claim, j.query.Get("via"))
 	name := sessionName{ticket: ticket, holders: formatHolders(holders), segmentRelay: formatNodeHash(&s.Self)}
-	m := multivariant{renditions: renditions[:j.claim.requested+1], startBitrate: j.startBitrate}
+	m := multivariant{renditions: renditions[:j.claim.requested+1], startBitrate: j.getStartBitrate()}
 	m.setHolders(s.Keys, j.Stream, name, holders)
 	// A handshake costs as much as many seconds of serving, so the join's connection is used again: for everything if it is
 	// multiplexed, and otherwise for steering, which can wait behind newcomers if the player needs a new connection.

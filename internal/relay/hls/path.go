@@ -5,18 +5,20 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
-	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 )
 
 // longRoundTrip is the shortest minimum round trip at which a player that requests one part at a time falls behind:
 // the mean round trip and the transfer then exceed a part's duration.
 const longRoundTrip = 120 * time.Millisecond
 
-// adaptToPath gives a player on a long path whole segments, and a rendition to start with that slow start delivers soon.
-func (j *join) adaptToPath(path delivery.Path) {
-	if path.MinRoundTrip >= longRoundTrip {
-		j.claim.hasParts, j.startBitrate = false, int(8*path.GetInitialRate())
+func (j *join) isPathLong() bool { return j.path.MinRoundTrip >= longRoundTrip }
+
+// getStartBitrate returns what slow start delivers on a long path, and otherwise 0.
+func (j *join) getStartBitrate() int {
+	if !j.isPathLong() {
+		return 0
 	}
+	return int(8 * j.path.GetInitialRate())
 }
 
 // appendStartBitrate appends nothing for a bitrate of 0.
