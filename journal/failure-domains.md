@@ -22,3 +22,5 @@ With both parents of a sale and the quorum dead, the sale stopped until the dire
 Spreading alone made `hall-loss` pass (seed 503, real processes, one run): no miss, and a reach of 0.994, 0.997 and 0.998.
 Later builds passed seeds 503, 1 and 2. A first run of seed 2 was void: its host had 13 to 32% of its CPU stolen, and 337,040 segments were missed.
 `TestSaleOutlivesBothParentsAndTheQuorum` kills both parents of a sale and two of three replicas, and nothing is missed. The halls send the latest segment 8 times: to two holders, and then to two stand-ins.
+The same faults on real processes, with 800 viewers at six edges, missed nothing on three seeds.
+`TestNewcomersAndSellersOfACutOffRegionAreAnsweredByAnother` has the simulated clients' way out of a region; the Go clients and the browser player have a test each.

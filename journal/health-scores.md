@@ -52,9 +52,9 @@ What was left after that:
 - **A declined handoff was repeated only after 3 s,** so the viewers of an edge that had lost its CPU missed three segments where two are allowed. Repeating it every second took seed 2 from 496 segments that were not on time to 56, and from 37 violations to 2 (one run each).
 - **One edge's pause and a later kill of another lowered viewers,** although that is one failure at a time. Penalties now make a large loss only from two demoted relays.
 
-## Where it stands
+## Where that left it
 
-`slow-machines` does not pass reliably. These are all full-length runs on real processes since the last row of the table, on 8 cores each. Reach was 0.90 to 0.95 in all, against a limit of 0.88, and none lowered or dropped a session wrongly.
+[The next entry](stalls-that-add-up.md) has the causes and the later runs. `slow-machines` did not pass reliably. These are all full-length runs on real processes since the last row of the table, on 8 cores each. Reach was 0.90 to 0.95 in all, against a limit of 0.88, and none lowered or dropped a session wrongly.
 
 | Build | Machine | Seed 504 | 1 | 2 | 3 |
 | --- | --- | --- | --- | --- | --- |
@@ -69,19 +69,19 @@ The machine differs too, and a faster one changes how much the scenario's CPU li
 
 ## Against the share of slow machines
 
-The cluster and the audience of `slow-machines`, for 80 s. From 35 s on, a share of the 50 edges pauses for 1.6 s, six times and 6 s apart. One deterministic run each, of seed 1, at about 96ce9fe3.
-"Before" is the commit before the failure domains and the scores. Goodput is against the demand at the requested renditions, from 35 to 75 s, of which the full links carry about 0.80.
-An ideal system misses nothing, and keeps at least the goodput of the healthy edges.
+The cluster and the audience of `slow-machines`, for 80 s. From 35 s on, a share of the 50 edges pauses for 1.6 s, six times and 6 s apart. All runs are deterministic.
+"Before" is seed 1 at the commit before the failure domains and the scores. "Now" is seeds 1 to 3 at 2d5ddba5. Goodput is against the demand at the requested renditions, from 35 to 75 s, of which the full links carry about 0.80.
+An ideal system misses and drops nothing, and keeps at least the goodput of the healthy edges.
 
-| Slow | Misses: before | now | Reach: before | now | Goodput: before | now | ideal, at least | Lowered now |
-| --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| 2% | 0 | 0 | 0.997 | 0.997 | 0.804 | 0.798 | 0.79 | 0 |
-| 10% | 61 | 0 | 0.990 | 0.975 | 0.801 | 0.759 | 0.72 | 420 |
-| 20% | 627 | 0 | 0.962 | 0.925 | 0.775 | 0.700 | 0.64 | 1,202 |
-| 30% | 2,545 | 2 | 0.938 | 0.925 | 0.756 | 0.644 | 0.56 | 2,007 |
+| Slow | Misses: before | now | ideal | Drops: before, now and ideal | Reach: before | now | Goodput: before | now | ideal, at least | Lowered now |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 2% | 0 | 0, 0, 0 | 0 | 0 | 0.997 | 0.997 to 0.998 | 0.804 | 0.798 to 0.800 | 0.79 | 0 |
+| 10% | 61 | 0, 0, 0 | 0 | 0 | 0.990 | 0.970 to 0.973 | 0.801 | 0.757 to 0.761 | 0.72 | 280 to 359 |
+| 20% | 627 | 0, 0, 0 | 0 | 0 | 0.962 | 0.925 to 0.929 | 0.775 | 0.696 to 0.701 | 0.64 | 1,127 to 1,137 |
+| 30% | 2,545 | 0, 0, 0 | 0 | 0 | 0.938 | 0.922 to 0.926 | 0.756 | 0.640 to 0.659 | 0.56 | 1,716 to 2,110 |
 
-No run dropped a session. The cost is goodput, 5% of it at 10% slow and 15% at 30%: the slow edges stay empty, where before they carried viewers between their pauses and made some of them miss.
-Newcomers also wait while lowered viewers are restored.
+The slowest delivery rises from 1.7 s at 2% to 2.8 s at 30%, of the 3 s that are allowed. The cost is goodput, 5% of it at 10% slow and 14% at 30%: the slow edges stay empty, where before they carried
+viewers between their pauses and made some of them miss. Newcomers also wait while lowered viewers are restored.
 
 ## What the score replaces
 

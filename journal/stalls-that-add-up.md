@@ -1,0 +1,71 @@
+# Stalls that add up
+
+## The problem
+
+With [health scores](health-scores.md), `slow-machines` still missed 32 to 111 segments on three of four seeds. Two late fixes were suspected, 90e3944c and 7c3012d9. Neither was the cause.
+
+## Method
+
+A build that is not committed logged every viewer's attempts, redirects, heartbeats and segments, and printed the last 7 s of any viewer that came within 0.7 s of a miss. Relays logged every change of a route.
+The deterministic simulator ran a copy that ends at 66 s. Its relays need far less CPU than real ones, so the file's CPU limit never bound there, which had hidden half of the causes.
+The **harsh copy** below has a limit of 0.003 cores instead of 0.02. It is harder than the file on real processes: a limited relay there needs seconds to hand off its viewers.
+
+## Causes
+
+| Cause | What the log showed | Fix |
+| --- | --- | --- |
+| A second parent's stall was taken for congestion | Within 2.5 s of the first, or while the healthy parents' own links queued, a route waited 1.1 to 1.5 s. But after 0.9 s its edge handed off every viewer: 222 from one healthy edge | A parent has stalled if another node of the site met no queue during its silence |
+| A relay without CPU kept its viewers | It no longer read its sources, but sent a heartbeat every 1.3 s, up to three in a row. Each restarted the viewer's timeout | It sends none |
+| A declined handoff restarted that timeout too | Latest segment at 43.7 s, handoff at 45.9 s to a relay that was paused, resume at 47.4 s | After an `overload` handoff only media counts |
+| Such a relay kept a part of its viewers, or got new ones, before its relapse | 143 viewers at the second limit | It stays empty while it is demoted |
+| A seller moved to a gateway that had a penalty, which paused 0.3 s later. Its timeout had doubled | Every viewer of that stream lost a segment | A demoted gateway declines it. The publisher no longer doubles after a pause |
+| An edge that had paused gave up the sale's subscription with its viewers | The next failure's viewers came there, and waited 0.8 to 2 s for parents that were busy with their own failover | It keeps hot streams for 10 s |
+| An edge paused while its viewers waited for a late segment | A heartbeat at 1.2 s and the timeout of 1.5 s are beyond the deadline of the last viewers in a pass | Two prompt heartbeats, after which the timeout is 0.8 s |
+
+Each row adds to the one above. Targets such as `most_subscribers` differ between builds, and other changes landed in between, so a row is no exact gain.
+
+| Build | Deterministic: misses by seed | Harsh copy: misses by seed | Real processes: violations by seed |
+| --- | --- | --- | --- |
+| 2c698d7f | 1 to 6: 0, 0, 0, 8, 6, 1 | 1 to 4: 120, 206, 6, 18 | Full, 2: 0. 66 s, 1, 2, 3, 5: 1, 20, 3, 0 |
+| Stalled parents | 1 to 8: 0, 0, 0, 0, 7, 0, 0, 0 | | |
+| No heartbeats without CPU, the handoff rule, staying empty | | 1 to 6: all 0 | 66 s, 504, 1, 2, 3: 0, 5, 0, 0 |
+| Sellers avoid demoted gateways | | 7 to 12: 8, 0, 0, 0, 46, 0 | |
+| Hot streams stay subscribed | | 7, 11, 13, 14: 0, 74, 492, 7 | |
+| Prompt heartbeats, and probes in place of the failover statistics | | 7, 11, 13, 14: 0, 0, 295, 5 | Full, 1, 2, 3: 28, 0, 0 |
+| 7e99dde9 | | | 62 s, 4 and 7 to 11: 3, 0, 0, 0, 0, 0. Six more were void, with up to half of the CPU stolen |
+| f89078d6 | | 1 to 4, 7, 11, 13, 14: 0, 0, 0, 4, 0, 0, 0, 215 | RESULTS |
+
+**What is left** is a lack of capacity. When nine or ten edges fail within 7 s, every reserve and margin is full. Viewers that accept no lower rendition then search in vain, and return to the edge that paused,
+or crowd onto the one penalized edge that is running. A third stall on their path, of a parent or of the sale's gateway, then costs a segment. All traced misses fell between 44 and 53 s.
+
+## Not taken
+
+| Option | Why not |
+| --- | --- |
+| Lowering after one collapsed relay instead of two demoted ones | 4 of 8 real runs passed, against 5 of 6 without it. The harsh copy gained on one seed and lost on another |
+| A heartbeat flag by which parents report a silent peer | In a large fleet a parent has links to only three others |
+| A collapsed relay closes its viewers instead of handing them off | If all relays lose CPU at once, all would close before the directory shows that the fault is shared. Silence moves only viewers that are late already |
+| Prompt heartbeats on every relay | They triple the writes of that second. A relay whose CPU is full would be late with them, and lose all of its viewers |
+
+## At full size
+
+The first run with scores missed 16,605 segments, all at relays on hosts that lost 35 to 65% of their CPU.
+
+- **A relay was refilled within 16 s of its fault, and failed again:** 1,459 misses. An empty relay cannot measure what a contended host would leave it. It now returns from half of its capacity over a minute.
+  That costs up to half of each such relay for that minute. A quota is exempt, since its return is visible.
+- **A relay at level 6 kept 700 to 1,400 viewers for a minute,** since each shortage only shed its excess. A second shortage now empties it.
+- **Leaving on steal time alone was not taken.** 33 of 100 relay hosts had a second with over 30% stolen, and about a dozen hosts had nearly all the misses.
+
+## Two gateways for the hottest seller
+
+Not built. Deterministic, 15 edges and 4,000 viewers of one seller, pauses of 1.5 s, three seeds each. A segment is missed from a delivery delay of 3 s.
+
+| Fault | Misses | Slowest delivery, s |
+| --- | --- | --- |
+| The gateway pauses | 0 | 1.25 to 1.28 |
+| And its successor 0.7 s after the move | 0 | 1.50 to 1.57 |
+| Three gateways in a row, 3.3 s apart | 0; before the publisher's change 0, 1,843 and 1,852 | 1.72 to 1.74 |
+| The gateway, and an edge 1.5 s later | 0 | 1.50 to 1.51 |
+
+A second gateway would save the 0.65 s of a failover. It would double the seller's uplink, which is what a phone lacks, and the halls' ingress for that stream.
+The 0.65 s matter only when two further nodes stall in the same seconds, as in the harsh copy's seeds 13 and 14. Instead, a hot stream's seller leaves a gateway that has had any fault in the last minute.
