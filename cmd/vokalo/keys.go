@@ -74,20 +74,26 @@ func newRotateKeysCommand() *cobra.Command {
 
 func newTokenCommand() *cobra.Command {
 	scopes := map[string]auth.Scope{"publish": auth.ScopePublish, "play": auth.ScopePlay, "replay": auth.ScopeReplay, "admin": auth.ScopeAdmin}
-	scopes["clip"] = auth.ScopeClip
+	scopes["clip"], scopes["read"], scopes["moderate"] = auth.ScopeClip, auth.ScopeRead, auth.ScopeModerate
 	var keyDirectory string
 	var lifetime time.Duration
 	var isJSON bool
 	var publishFlags publishTokenFlags
 	command := &cobra.Command{
-		Use:       "token (publish STREAM | play STREAM | replay STREAM | clip STREAM ID | admin)",
+		Use:       "token (publish STREAM | play STREAM | replay STREAM | clip STREAM ID | read | moderate | admin)",
 		Short:     "Print a signed token; STREAM may be '*' for all streams",
 		Args:      cobra.RangeArgs(1, 3),
-		ValidArgs: []string{"publish", "play", "replay", "clip", "admin"},
+		ValidArgs: []string{"publish", "play", "replay", "clip", "read", "moderate", "admin"},
 		RunE: func(command *cobra.Command, arguments []string) error {
 			scope, known := scopes[arguments[0]]
-			if !known || len(arguments) != cmp.Or(map[auth.Scope]int{auth.ScopeAdmin: 1, auth.ScopeClip: 3}[scope], 2) {
-				const expected = "`publish STREAM`, `play STREAM`, `replay STREAM`, `clip STREAM ID` or `admin`"
+			argumentCount := 2
+			if scope.IsOperator() {
+				argumentCount = 1
+			} else if scope == auth.ScopeClip {
+				argumentCount = 3
+			}
+			if !known || len(arguments) != argumentCount {
+				const expected = "`publish STREAM`, `play STREAM`, `replay STREAM`, `clip STREAM ID`, `read`, `moderate` or `admin`"
 				return fmt.Errorf("arguments are %q, expected %s", arguments, expected)
 			}
 			stream := ""

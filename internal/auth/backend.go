@@ -11,7 +11,7 @@ import (
 )
 
 // roleBackend is the operator's own service that issues tokens to sellers and viewers. It has a signing key and no
-// certificate. No node accepts that key for ScopeAdmin.
+// certificate. No node accepts that key for the admin API.
 const roleBackend topology.Role = "backend"
 
 // isBackendFile reports whether name may be absent: keys that the first release created have no backend key.

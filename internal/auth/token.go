@@ -90,7 +90,7 @@ func parseClaims(keys []ed25519.PublicKey, scope Scope, token string, options ..
 
 // SignToken issues a token for stream that expires after lifetime. It needs the keys of LoadSigningKeys.
 func (k *Keys) SignToken(scope Scope, stream string, now time.Time, lifetime time.Duration) (string, error) {
-	if scope == ScopeAdmin && k.Role == roleBackend {
+	if scope.IsOperator() && k.Role == roleBackend {
 		return "", fmt.Errorf("the backend key cannot sign for scope %s", scope)
 	}
 	return signClaims(k.tokenPrivate, scope, stream, claims{RegisteredClaims: jwt.RegisteredClaims{
@@ -98,7 +98,7 @@ func (k *Keys) SignToken(scope Scope, stream string, now time.Time, lifetime tim
 	}})
 }
 
-// VerifyToken checks that token permits scope on stream ("" for ScopeAdmin), and
+// VerifyToken checks that token permits scope on stream ("" for an operator's scope), and
 // returns when it was issued, in whole seconds. Errors never contain the token.
 func (k *Keys) VerifyToken(token string, scope Scope, stream string) (issuedAt time.Time, err error) {
 	return k.verifyToken(token, scope, stream, jwt.WithExpirationRequired())
@@ -132,7 +132,7 @@ func (k *Keys) verifyClaims(token string, scope Scope, stream string, option jwt
 
 // getTokenKeys returns the keys that may sign for scope. Each key that is tried costs a verification, so the likelier comes first.
 func (k *Keys) getTokenKeys(scope Scope) []ed25519.PublicKey {
-	if scope == ScopeAdmin {
+	if scope.IsOperator() {
 		return k.tokenPublic
 	}
 	return slices.Concat(k.backendPublic, k.tokenPublic)
@@ -217,20 +217,4 @@ func (k *Keys) VerifyGrant(encoded string) (Grant, error) {
 	}
 	k.verifiedGrants.add(encoded, grant)
 	return grant, nil
-}
-
-// ExplainAdminTokenError returns an error of VerifyToken for ScopeAdmin as advice to an operator.
-func ExplainAdminTokenError(err error) string {
-	cause := "This is not a whole admin token"
-	switch {
-	case errors.Is(err, jwt.ErrTokenSignatureInvalid):
-		cause = "This token is not an admin token of this cluster"
-	case errors.Is(err, jwt.ErrTokenInvalidAudience):
-		cause = "This token is for publishing, playback or replay"
-	case errors.Is(err, ErrFutureIssueTime):
-		cause = "The admin token was signed by a clock that is over a minute ahead of this replica's"
-	case errors.Is(err, jwt.ErrTokenExpired):
-		cause = "The admin token has expired"
-	}
-	return cause + ". Create one with `vokalo token admin`."
 }

@@ -12,7 +12,6 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/directory/admin"
 	"github.com/vokalo-live/vokalo/internal/directory/health"
 	"github.com/vokalo-live/vokalo/internal/directory/replica"
@@ -50,22 +49,6 @@ func allowOtherOrigins(handler http.Handler) http.Handler {
 		header.Set("Access-Control-Allow-Methods", "GET, POST, PUT, PATCH, DELETE")
 		header.Set("Access-Control-Max-Age", "7200")
 		writer.WriteHeader(http.StatusNoContent)
-	})
-}
-
-func (s *server) requireAdminToken(handler http.Handler) http.Handler {
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(requestTimeout)) // both HTTP versions support it
-		_, isSellerToken := s.verifySellerToken(request)
-		if _, err := s.keys.VerifyToken(auth.GetRequestToken(request), auth.ScopeAdmin, ""); err != nil &&
-			!isSellerToken {
-			writer.Header().Set("WWW-Authenticate", "Bearer")
-			writeJSON(writer, http.StatusUnauthorized, admin.Error{Message: auth.ExplainAdminTokenError(err)})
-			return
-		}
-		ctx, cancel := context.WithTimeout(request.Context(), requestTimeout)
-		defer cancel()
-		handler.ServeHTTP(writer, request.WithContext(ctx))
 	})
 }
 

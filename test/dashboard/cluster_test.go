@@ -41,6 +41,16 @@ func TestSignInAndOut(t *testing.T) {
 	p.waitForText("stream", "No stream is named “<img src=x")
 	p.requireTrue("document.images.length === 0 && document.title === 'Vokalo'")
 
+	const isOffered = "document.getElementById('announce-sale').checkVisibility() || document.querySelector('#sales button').checkVisibility()"
+	p.requireTrue(isOffered)
+	p.clickButton("navigation", "Sign out")
+	readToken, err := c.SignToken(auth.ScopeRead, "")
+	harness.RequireNoError(t, err)
+	p.submitInput("token", readToken)
+	p.waitForText("readiness", "^Healthy")
+	p.waitForText("sales", "<img src=x onerror")
+	p.requireTrue("!document.getElementById('main').hidden && !(" + isOffered + ")")
+
 	p.clickButton("navigation", "Sign out")
 	p.waitForText("sign-in", "Admin token")
 	p.requireTrue("document.getElementById('main').hidden && !Object.values(sessionStorage).some(Boolean)")

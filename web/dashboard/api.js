@@ -64,6 +64,16 @@ export function storeToken(token) {
   sessionStorage.setItem(TOKEN_KEY, token);
 }
 
+/** Returns the audience that the token states, such as "read.v1". The replicas enforce it. @returns {string} */
+export function getTokenScope() {
+  try {
+    const claims = (sessionStorage.getItem(TOKEN_KEY) ?? "").split(".")[1];
+    return String(JSON.parse(atob(claims.replaceAll("-", "+").replaceAll("_", "/"))).aud);
+  } catch {
+    return ""; // the replicas refuse such a token
+  }
+}
+
 export function hasToken() {
   return Boolean(sessionStorage.getItem(TOKEN_KEY));
 }

@@ -88,7 +88,7 @@ function createNodeRow(node) {
   const isSilent = !node.live && (node.state === "active" || node.state === "draining");
   const state = createElement("span", isSilent ? "bad" : problem?.severity ?? "", isSilent ? "silent" : problem?.kind.replaceAll("_", " ") ?? node.state);
   const isOrigin = node.tier === "origin";
-  const action = isOrigin ? "" : { active: createButton("Drain", () => confirmDrain(node)), draining: createButton("Undrain", () => confirmUndrain(node)) }[node.state] ?? "";
+  const action = isOrigin ? "" : { active: createButton("Drain", () => confirmDrain(node), "needs-admin"), draining: createButton("Undrain", () => confirmUndrain(node), "needs-admin") }[node.state] ?? "";
   const formatField = (/** @type {"viewer_count" | "broadcaster_count"} */ field) => (node.live ? formatCount(node.last_report?.[field] ?? 0) : "–");
   const area = node.hall ? `hall ${node.hall}` : node.region ?? "";
   const location = isOrigin ? `${area}, shard ${node.shard}` : `${node.tier} ${area}`;

@@ -2,7 +2,7 @@
 // slow network does not delay the problems.
 
 import { actionEvents } from "./actions.js";
-import { ApiError, callApi, fetchStatus, getOtherHost, hasToken, storeToken } from "./api.js";
+import { ApiError, callApi, fetchStatus, getOtherHost, getTokenScope, hasToken, storeToken } from "./api.js";
 import { createCharts } from "./charts.js";
 import { getElement, getInput } from "./elements.js";
 import { renderFleet, showNodePage } from "./fleet.js";
@@ -76,6 +76,7 @@ function showError(message) {
 }
 
 function showSession() {
+  document.body.dataset.scope = getTokenScope();
   getElement("sign-in").hidden = hasToken();
   getElement("navigation").hidden = !hasToken();
   getElement("main").hidden = !status;

@@ -18,7 +18,7 @@ function createSale({ id, digest, stream, opens, expected_viewers: viewerCount, 
   });
   const title = createElement("span", "", createElement("strong", "", stream), `, ${formatQuantity(viewerCount, "viewer")} `,
     createElement("span", "good", Date.parse(opens) <= Date.now() ? "open" : ""));
-  return createElement("div", "sale", createElement("div", "toolbar", title, createButton("Remove", confirmRemoval)),
+  return createElement("div", "sale", createElement("div", "toolbar", title, createButton("Remove", confirmRemoval, "needs-admin")),
     createElement("p", "", formatDate(opens), createElement("span", "muted", ` · ${id}`)), ...(warning ? [createElement("p", "warning", warning)] : []));
 }
 

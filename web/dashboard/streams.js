@@ -93,7 +93,7 @@ function renderStream(stream, relays) {
   const title = createElement("span", "", createElement("strong", "", stream.name), " ", createState(stream),
     `, epoch ${stream.epoch}, shard ${stream.shard}, ${formatQuantity(stream.viewer_count, "viewer")}`);
   setContent("stream",
-    createElement("div", "toolbar", title, ...(stream.state === "ended" ? [] : [createButton("End broadcast", () => confirmEnd(stream))])),
+    createElement("div", "toolbar", title, ...(stream.state === "ended" ? [] : [createButton("End broadcast", () => confirmEnd(stream), "needs-moderator")])),
     createIngest(stream.ingest),
     createLevel("Node problems", (stream.incidents ?? []).map(createStreamIncident), "events"),
     createLevel("Events", (stream.events ?? []).map(createEvent), "events"),
