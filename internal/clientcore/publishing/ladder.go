@@ -37,7 +37,7 @@ var (
 type LadderRequest struct {
 	Renditions   []segment.Rendition
 	IsWithdrawal bool // see wire.LadderTerms
-	// KeepsLowest: a show that sends only its lowest rendition goes on so, until the cluster offers an upgrade.
+	// KeepsLowest: a show that omits its highest renditions sends no more than now, until it is upgraded.
 	KeepsLowest bool
 }
 
@@ -120,7 +120,7 @@ func (s *Show) RequestLadder(request LadderRequest) error {
 	terms := wire.LadderTerms{Continues: current.epoch, IsWithdrawal: request.IsWithdrawal}
 	sent := s.limitToUplink(request.Renditions)
 	if request.KeepsLowest && s.isLow() {
-		sent = sent[:1]
+		sent = sent[:min(len(sent), len(s.GetRenditions()))]
 	}
 	if len(sent) < len(request.Renditions) {
 		terms.FullBitrate = (&segment.Broadcast{Renditions: request.Renditions}).SumBitrates()

@@ -35,7 +35,6 @@ func (s *Show) Suspend(now time.Duration) { s.startLeaving(now, phaseSuspending)
 func (s *Show) startLeaving(now time.Duration, phase showPhase) {
 	if s.phase == phaseOnAir {
 		s.CancelLadder()
-		s.paceBackfills(false)
 		s.phase, s.leftAt = phase, now
 		s.applyTransitions(now)
 	}
@@ -117,7 +116,6 @@ func (s *Show) leaveAir(now time.Duration) {
 		s.isStoring = s.config.StoresAfterTakeover && current.isSuperseded() && current.canBackfill()
 	}
 	s.CancelLadder()
-	s.paceBackfills(false)
 	s.phase, s.previous, s.refusal = phaseOffAir, nil, current.refusal
 	s.observer.OnFinish(current.getLatestRelay(), current.refusal)
 	if previous != nil {

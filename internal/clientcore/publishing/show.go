@@ -174,6 +174,7 @@ func (s *Show) AppendOutput(now time.Duration, connection *Connection, output []
 // applyTransitions acts on what the machines have reported, since their observers must not call them.
 func (s *Show) applyTransitions(now time.Duration) {
 	defer s.removeBackfills(now)
+	defer s.paceBackfills()
 	if s.phase == phaseOffAir {
 		return
 	}

@@ -148,7 +148,6 @@ func (s *Show) reviewUplink(now time.Duration, chunk *segment.Chunk) {
 	}
 	prefersDrop := s.mayDropRenditions() && (c.transit.roundTrip >= longRoundTrip || hasMoved)
 	uplink.isSlow = prefersDrop || uplink.maxRenditionCount > 0 || now < uplink.slowUntil
-	s.paceBackfills(uplink.isSlow && c.transit.isBacklogged())
 	if s.config.IgnoresUplink {
 		return
 	}
@@ -172,7 +171,9 @@ func isTooSlow(transit *transitMeter, mediaBitrate float64) bool {
 }
 
 // paceBackfills keeps the segments of earlier epochs from delaying the live ones.
-func (s *Show) paceBackfills(isHeld bool) {
+func (s *Show) paceBackfills() {
+	c := s.current.current
+	isHeld := s.phase == phaseOnAir && s.uplink.isSlow && c != nil && c.transit.isBacklogged()
 	for _, backfill := range s.backfills {
 		wasHeld := backfill.isHeld
 		if backfill.isHeld = isHeld; wasHeld && !isHeld {

@@ -98,6 +98,21 @@ func TestUplinkBelowTheLowestRenditionSkipsSegmentsInsteadOfMoving(t *testing.T)
 	})
 }
 
+func TestBackfillContinuesWhileTheSourcePauses(t *testing.T) {
+	m := newUplinkModel(t, phoneLadder, 500_000, 110*time.Millisecond)
+	for len(m.backfills) == 0 || !m.backfills[0].isHeld {
+		if m.run(modelChunkDuration); m.now > time.Minute {
+			t.Fatal("no backfill was held within a minute")
+		}
+	}
+	for range 2 * time.Minute / modelTick {
+		m.tick()
+	}
+	if unackedCount := m.CountUnacked(); unackedCount > 0 || m.lossCount > 0 {
+		t.Errorf("%d segments are unacknowledged and %d lost, expected none", unackedCount, m.lossCount)
+	}
+}
+
 func TestSlowUplinkThatStopsDeliveringIsReplaced(t *testing.T) {
 	m := newUplinkModel(t, phoneLadder, 1e6, 220*time.Millisecond)
 	m.run(20 * time.Second)
