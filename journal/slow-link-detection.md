@@ -75,3 +75,19 @@ No native viewer on the link at a tenth stayed behind, before or after this chan
 **Before that: HLS players on a link at a tenth.** With `players: {parts: 0.3, segments: 0.3, hls_steering: 0.2, hls_plain: 0.2}` in `slow-edge.yaml`, seed 2 passed, and seed 1 had 180 misses
 beyond the allowance, one dropped session and a worst delivery of 11.7 s. The only cut was to 92 Mbit/s on a link of 30, and no probe had enough samples while the link was slow.
 The likely cause: only native viewers are sampled, so once they have left, nothing cuts again and the HLS players stay. No run without probes was made for comparison.
+
+## Evidence from the link itself
+
+**Problem.** Every condition above looks at viewers. With 80% of them on paths of 2 Mbit/s, a rendition of 2.56 and a seller on CUBIC that stalls and catches up, healthy relays
+cut their rates nine times in 45 s, edges of 200 Mbit/s down to 10. No statistic of the viewers tells that from a slow link.
+
+The relay's heartbeats leave by the same link, and their receivers already report the share that met a queue.
+
+| Rule | False cuts in one run of that case |
+| --- | --- |
+| Viewers alone | 9 |
+| Also a queue for 20% of the heartbeats, or none heard for 0.3 s | 9, and 10 in a second run. A wrong guess: a subscriber sends one heartbeat a second, not five, so the second test nearly always held |
+| Ten heartbeats a second to three sources while viewers are late; half of them queued, or none for 0.45 s | 0, in both of two runs |
+
+`slow-edge.yaml` passed with the last rule (one run), and its links at a tenth and at half of 300 Mbit/s were cut to 23 and 106. A fair queue would hide a full link from heartbeats, so paths that once kept up and are all behind for 5 s
+still cut it. That fallback has only a unit test. The policer's known issue is about raising the rate, and is unchanged.
