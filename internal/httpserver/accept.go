@@ -122,7 +122,7 @@ func (s *PublicServer) acceptSockets(raw syscall.RawConn, target *endpoint) {
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		rawio.TuneForLongPath(descriptor) // with BBR, the handshake's packets already open the window
+		rawio.TuneAccepted(descriptor)
 		delay := s.dispatcher.chargeConnection()
 		s.routeSocket(&socket{descriptor: descriptor, server: s, peer: peer, endpoint: target, class: intake.Join, acceptTime: getCPUTimeSince(startedAt)})
 		// Without TLS, resumes come to the entry port too, and an answer costs little more than a reset.

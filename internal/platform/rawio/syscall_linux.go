@@ -78,8 +78,19 @@ const longPathRoundTrip = 10 * time.Millisecond
 // TuneForLongPath selects BBR on a long path, if the system permits it. Elsewhere its pacing timers would only cost CPU.
 // If the socket has BBR already, that starts its search for the path's rate again.
 func TuneForLongPath(descriptor int) (hasBBR bool) {
+	return selectBBRAbove(descriptor, longPathRoundTrip)
+}
+
+// distantRoundTrip exceeds the time that most clients take to send their first bytes. A deferred accept counts that
+// time into the connection's first round trip.
+const distantRoundTrip = 45 * time.Millisecond
+
+// TuneAccepted selects BBR for a distant client before the TLS handshake, whose packets then open the window.
+func TuneAccepted(descriptor int) { selectBBRAbove(descriptor, distantRoundTrip) }
+
+func selectBBRAbove(descriptor int, roundTrip time.Duration) (hasBBR bool) {
 	info, err := GetTCPInfo(descriptor)
-	if err != nil || time.Duration(info.Min_rtt)*time.Microsecond <= longPathRoundTrip {
+	if err != nil || time.Duration(info.Min_rtt)*time.Microsecond <= roundTrip {
 		return false
 	}
 	// The first shows whether BBR is permitted. Reno always is, and only a change of algorithm resets the state.

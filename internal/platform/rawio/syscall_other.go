@@ -43,6 +43,9 @@ func setLinger(descriptor int, onOff int32) {
 // Close closes a socket.
 func Close(descriptor int) { syscall.Close(descriptor) }
 
+// TuneAccepted does nothing here.
+func TuneAccepted(int) {}
+
 // TuneForLongPath does nothing here.
 func TuneForLongPath(int) (hasBBR bool) { return false }
 

@@ -28,8 +28,12 @@ func (c *Connection) tuneForMedia(media Media) {
 	c.tuneSocket()
 }
 
+// tuneSocket leaves a connection whose round trip is not measured yet to a later call.
 func (c *Connection) tuneSocket() {
-	if !c.isTuned && !c.isClosed() {
+	if c.isTuned || c.isClosed() {
+		return
+	}
+	if _, isMeasured := c.socket.(measuredSocket); !isMeasured || c.measurePath().MinRoundTrip > 0 {
 		c.isTuned, c.probe.tunedAt = true, c.worker.now
 		c.socket.TuneForLongPath()
 	}

@@ -1,7 +1,6 @@
 package delivery
 
 import (
-	"math"
 	"time"
 	"unsafe"
 
@@ -29,7 +28,8 @@ func (s *TCPSocket) IsPacedBelow(rate float64) bool {
 // MeasurePath implements measuredSocket.
 func (s *TCPSocket) MeasurePath() Path {
 	info, err := rawio.GetTCPInfo(s.GetDescriptor())
-	if err != nil || info.Min_rtt == math.MaxUint32 { // the kernel's value before its first sample
+	// With a deferred accept, the handshake's sample includes the time that the client took to send its first bytes.
+	if err != nil || info.Bytes_acked == 0 {
 		return Path{}
 	}
 	return Path{
