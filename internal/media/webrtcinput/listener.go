@@ -56,8 +56,7 @@ func NewListener(udp *net.UDPConn, tcp net.Listener, publicAddresses []netip.Add
 	udp.SetReadBuffer(socketBufferSize) // a smaller buffer costs only retransmissions
 	loggers := &logging.DefaultLoggerFactory{Writer: io.Discard, DefaultLogLevel: logging.LogLevelDisabled}
 	l := &Listener{certificate: *certificate, addresses: publicAddresses}
-	udpSettings := ice.UDPMuxParams{UDPConn: newBatchedConn(udp), Logger: loggers.NewLogger("udp")}
-	l.udp = newFamilyMux(ice.NewUDPMuxDefault(udpSettings))
+	l.udp = newFamilyMux(ice.NewUDPMuxDefault(ice.UDPMuxParams{UDPConn: udp, Logger: loggers.NewLogger("udp")}))
 	l.tcp = ice.NewTCPMuxDefault(ice.TCPMuxParams{
 		Listener: tcp, Logger: loggers.NewLogger("tcp"),
 		ReadBufferSize: tcpReadQueueLength, WriteBufferSize: tcpWriteBufferSize,
