@@ -24,6 +24,9 @@ type frozenSource struct {
 	encoder    *skipEncoder
 	next       time.Duration // decode time
 	frameIndex uint32
+	// isHolding means that the pictures continue the one with heldFrameNumber, and no keyframe has been repeated.
+	isHolding       bool
+	heldFrameNumber uint32
 }
 
 // hasStopped reports whether t has had no picture for too long while audio arrived.
@@ -53,19 +56,29 @@ func (p *Packager) freezeVideo() {
 			allowedAt = max(allowedAt, p.findKeyframeTime(t))
 		}
 		for _, t := range p.videos {
-			if allowedAt <= max(start, p.timeline.getOppositePosition(Video)-freezeMargin) {
+			if len(p.videos) == 1 && p.needsHold(t) && t.startHold(start) {
+				break
+			} else if allowedAt <= max(start, p.timeline.getOppositePosition(Video)-freezeMargin) {
 				t.startFreeze(allowedAt)
 			}
 		}
 	}
 	for _, t := range p.videos {
 		for t.frozen != nil && t.frozen.next < p.timeline.getOppositePosition(Video)-freezeMargin {
-			if t.frozen.frameIndex >= frozenFrameCount && p.findKeyframeTime(t) <= max(t.frozen.next, p.planner.start) {
-				t.frozen.frameIndex = 0
+			if p.isKeyframeRepeatDue(t) {
+				t.frozen.frameIndex, t.frozen.isHolding, t.frozen.heldFrameNumber = 0, false, 0
 			}
 			p.queuePicture(t, t.buildFrozenFrame())
 		}
 	}
+}
+
+func (p *Packager) isKeyframeRepeatDue(t *track) bool {
+	source := t.frozen
+	if source.isHolding && source.frameIndex < maxHeldFrameCount && p.needsHold(t) {
+		return false
+	}
+	return source.frameIndex >= frozenFrameCount && p.findKeyframeTime(t) <= max(source.next, p.planner.start)
 }
 
 // startFreeze does nothing if the last keyframe cannot be continued; fillVideo then supplies black frames.
@@ -118,7 +131,7 @@ func (t *track) awaitsPause(end time.Duration) bool {
 func (t *track) buildFrozenFrame() *Sample {
 	frame, source := t.keyframe, t.frozen
 	if source.frameIndex > 0 {
-		frame.Keyframe, frame.Data = false, source.encoder.encodePicture(source.frameIndex)
+		frame.Keyframe, frame.Data = false, source.encoder.encodePicture(source.heldFrameNumber+source.frameIndex)
 	}
 	frame.DecodeTime, frame.Duration, frame.isRepeated = source.next, 0, frame.Keyframe
 	if frame.CompositionOffset > freezeTimeout { // it was reordered across a pause

@@ -68,12 +68,15 @@ func (g *pictureGroup) mayLackWholeGroups(returning *Sample, frameInterval time.
 }
 
 // restoreReferences makes returning decodable, which continues the group of pictures that a freeze has interrupted.
-// It queues that group again, minFrameInterval apart, unless it exceeds maxBurstCount.
+// It queues that group again, minFrameInterval apart, unless it exceeds maxBurstCount or the freeze is a hold.
 func (p *Packager) restoreReferences(t *track, returning *Sample) {
 	pictures := t.group.pictures
 	if len(pictures) == 0 || p.findRenditionIndex(t) < 0 || t.group.mayLackWholeGroups(returning, t.clock.interval) {
 		return
-	} else if p.GetBurstSize != nil && t.sumExcessSize()+float64(t.group.size) > maxBurstCount*p.getBurstSize(t) {
+	} else if t.frozen.isHolding {
+		p.endHold(t, returning)
+		return
+	} else if p.exceedsBursts(t, 0) {
 		return
 	}
 	presentationTimes := make([]time.Duration, len(pictures))

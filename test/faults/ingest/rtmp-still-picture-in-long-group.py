@@ -2,7 +2,7 @@
 """Over RTMP, one picture lasts 3 s, 3.7 s after its keyframe. The pictures after it, up to the next keyframe, are discarded.
 
 With KEYFRAME_INTERVAL=300 that keyframe is 7.7 s earlier. TRIGGER=directory pauses the directory from second 5 on.
-TRIGGER=token caps the bitrate at 1.25 times the input's.
+TRIGGER=token caps the bitrate at 1.25 times the input's. REFERENCES=3 encodes with three reference pictures.
 CONTROL=1 makes that picture last 0.5 s. The case passes if every picture is stored.
 """
 
@@ -17,4 +17,5 @@ judge_still_picture(
     keyframe_interval=int(os.environ.get("KEYFRAME_INTERVAL", 120)),
     pauses_directory=os.environ.get("TRIGGER") == "directory",
     caps_bitrate=os.environ.get("TRIGGER") == "token",
+    reference_count=int(os.environ.get("REFERENCES", 1)),
 )

@@ -21,9 +21,10 @@ from slides_case import compute_bitrate
 
 
 def judge_still_picture(
-    start: float, end: float, keyframe_interval: int, pauses_directory: bool = False, caps_bitrate: bool = False
+    start: float, end: float, keyframe_interval: int, pauses_directory: bool = False, caps_bitrate: bool = False, reference_count: int = 1
 ) -> None:
     options = ["-vsync", "vfr", "-preset", "veryfast", "-bf", "0", "-sc_threshold", "0", "-max_interleave_delta", "0"]
+    options += ["-refs", str(reference_count)]
     video_filter = f",select='not(between(t,{start},{end}))'"
     tags = read_tags(encode_media("input.flv", 12, *options, "-g", str(keyframe_interval), video_filter=video_filter))
     deploy_cluster()
