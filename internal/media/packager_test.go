@@ -121,7 +121,9 @@ func packageSamples(t testingT, samples []media.Sample) (segments []packagedSegm
 		if chunk.Offset != offset || chunk.Layout != layout && offset != 0 || chunk.Duration%time.Microsecond != 0 {
 			t.Fatalf("chunk at %v has offset %v and duration %v, expected offset %v, whole microseconds and the same layout", chunk.StartTime, chunk.Offset, chunk.Duration, offset)
 		}
-		if codecs := chunk.Layout.Renditions[0].Codecs; !strings.HasPrefix(codecs, "avc1.") || !strings.Contains(codecs, ",mp4a.") {
+		codecs := chunk.Layout.Renditions[0].Codecs
+		hasAudio := strings.Contains(codecs, ",mp4a.") || strings.HasSuffix(codecs, ",opus")
+		if !strings.HasPrefix(codecs, "avc1.") || !hasAudio {
 			t.Fatalf("chunk at %v has the codecs %q, expected video and audio", chunk.StartTime, codecs)
 		}
 		if chunk.Layout != layout {

@@ -52,6 +52,7 @@ type relay struct {
 
 	encoders     *encoder.Adapter
 	whip         *whip.Server
+	ingestRelays atomic.Pointer[ingestRelays]
 	encoderCount atomic.Int32
 	ladders      *encoder.Ladders
 

@@ -67,22 +67,38 @@ func (r *relay) isDraining() bool {
 	return view != nil && view.Nodes[r.self.ID] != nil && view.Nodes[r.self.ID].State != topology.StateActive
 }
 
-// listIngestRelays returns other active owned relays: the central ones, where sellers are expected, and then edges.
-// Each relay has its own order, which spreads the sellers of one that is lost.
-func (r *relay) listIngestRelays() (urls []string) {
+// ingestRelays is the result of selectIngestRelays for one view.
+type ingestRelays struct {
+	view *topology.View
+	urls []string
+}
+
+// listIngestRelays is selectIngestRelays for the current view. The caller must not modify the result.
+func (r *relay) listIngestRelays() []string {
 	view := r.directory.GetView()
 	if view == nil {
 		return nil
 	}
+	cached := r.ingestRelays.Load()
+	if cached == nil || cached.view != view {
+		cached = &ingestRelays{view, selectIngestRelays(view, r.self.ID)}
+		r.ingestRelays.Store(cached)
+	}
+	return cached.urls
+}
+
+// selectIngestRelays returns other active owned relays: the central ones, where sellers are expected, and then edges.
+// Each relay has its own order, which spreads the sellers of one that is lost.
+func selectIngestRelays(view *topology.View, selfID string) (urls []string) {
 	var nodes []*topology.Node
 	for _, node := range view.Nodes {
 		isOwnedRelay := node.Role == topology.RoleRelay && node.Tier != topology.TierCloud
-		if isOwnedRelay && node.ID != r.self.ID && node.State == topology.StateActive && node.Alive {
+		if isOwnedRelay && node.ID != selfID && node.State == topology.StateActive && node.Alive {
 			nodes = append(nodes, node)
 		}
 	}
 	getRank := func(node *topology.Node) uint64 {
-		rank := topology.MixHash(topology.HashString(r.self.ID)^topology.HashString(node.ID)) >> 1
+		rank := topology.MixHash(topology.HashString(selfID)^topology.HashString(node.ID)) >> 1
 		if node.Tier != topology.TierCentral {
 			rank |= 1 << 63
 		}

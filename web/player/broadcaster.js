@@ -7,8 +7,9 @@ const POLL_INTERVAL_MS = 250;
 const STATUS_INTERVAL_MS = 1000;
 /** How long an ICE restart may take to bring media back, before another session is opened. */
 const RESTART_TIMEOUT_MS = 3000;
-/** The pause after every relay has been tried is between one and two of these. */
+/** The pause after every relay has been tried is between one and two of these, for each such round up to a limit. */
 const RETRY_DELAY_MS = 1000;
+const MAX_COUNTED_ROUNDS = 4;
 const MAX_RELAY_COUNT = 16;
 const DEFAULT_BITRATE = 2_500_000;
 /** Another attempt would get the same answer, or would take the stream from its next seller. */
@@ -67,6 +68,7 @@ export class Broadcaster extends EventTarget {
   /** @type {WhipSession | undefined} sends beside #current until it is on air */
   #successor;
   #isOpening = false;
+  #failedRoundCount = 0;
   #hasBeenLive = false;
   /** @type {number | undefined} until when the ICE restart of #current's present silence is waited for */
   #restartDeadline;
@@ -77,7 +79,7 @@ export class Broadcaster extends EventTarget {
     this.#options = options;
     this.#tracks = [...options.media.getAudioTracks().slice(0, 1), ...options.media.getVideoTracks().slice(0, 1)];
     this.#relays = options.relays?.map((relay) => relay.replace(/\/+$/, "")) ?? [new URL(import.meta.url).origin];
-    this.#run().catch((error) => this.#finish("failed", { code: "internal", message: String(error) }));
+    this.#run().catch((error) => this.#fail(error));
   }
 
   /** Ends the broadcast. It does not stop the tracks. */
@@ -92,6 +94,11 @@ export class Broadcaster extends EventTarget {
   async replaceTrack(track) {
     this.#tracks = this.#tracks.map((sent) => (sent.kind === track.kind ? track : sent));
     await Promise.all(this.#listSessions().map((session) => session.replaceTrack(track)));
+  }
+
+  /** @param {unknown} error of the browser */
+  #fail(error) {
+    this.#finish("failed", { code: "internal", message: String(error) });
   }
 
   #listSessions() {
@@ -146,7 +153,7 @@ export class Broadcaster extends EventTarget {
       successor.close();
       this.#successor = undefined;
     } else if (!successor && !this.#isFinished() && this.#needsSuccessor()) {
-      this.#openSuccessor();
+      this.#openSuccessor().catch((error) => this.#fail(error));
     }
   }
 
@@ -205,7 +212,7 @@ export class Broadcaster extends EventTarget {
         break;
       }
     }
-    await sleep(RETRY_DELAY_MS * (1 + Math.random()));
+    await sleep(RETRY_DELAY_MS * Math.min(++this.#failedRoundCount, MAX_COUNTED_ROUNDS) * (1 + Math.random()));
     this.#isOpening = false;
   }
 
@@ -235,6 +242,7 @@ export class Broadcaster extends EventTarget {
       this.#current.hasSuccessor = true;
     }
     this.#successor = session;
+    this.#failedRoundCount = 0;
     this.#followStatus(session);
     return true;
   }

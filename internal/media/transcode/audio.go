@@ -18,7 +18,7 @@ import (
 
 const (
 	// audioCores is what one conversion reserves; see journal/whip.md.
-	audioCores = 0.02
+	audioCores = 0.03
 	aacBitrate = 128_000
 	// audioWriteTimeout ends a conversion whose ffmpeg no longer reads, and audioExitTimeout one that does not finish.
 	audioWriteTimeout = 500 * time.Millisecond
@@ -176,13 +176,14 @@ func (p *Pool) startAudioEncoder(
 	e := &audioEncoder{input: writer, kill: kill, done: make(chan error, 1)}
 	e.buffer = media.AppendInit(nil, []*media.Config{first.Config})
 	go func() {
-		defer release()
+
 		if panics.Call(func() error { return e.readFrames(output, first, handleFrame) }) != io.EOF {
 			kill()
 		}
 		if err := command.Wait(); err != nil {
 			e.done <- fmt.Errorf("ffmpeg ended with %w: %s", err, messages.getLastLine())
 		}
+		release()
 		close(e.done)
 	}()
 	return e, nil

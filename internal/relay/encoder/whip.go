@@ -12,8 +12,6 @@ import (
 // HandleWHIP is whip.Server.Publish. Beside the parameters of HandleRTMP it takes audio=opus, which keeps a relay that
 // has ffmpeg from converting the audio to AAC.
 func (a *Adapter) HandleWHIP(ctx context.Context, request whip.Request) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	in := input{
 		protocol: "whip", stream: request.Stream, token: request.Token, rawQuery: request.RawQuery,
 		source: request.Source, onEvent: request.OnEvent,
@@ -28,7 +26,9 @@ func (a *Adapter) HandleWHIP(ctx context.Context, request whip.Request) error {
 		query.Del("audio")
 		in.rawQuery = query.Encode()
 	case a.Ladders != nil && a.Ladders.Pool != nil:
-		in.source = a.Ladders.Pool.ConvertAudio(ctx, in.source, a.Logger.With("stream", request.Stream))
+		converting, stop := context.WithCancel(ctx)
+		defer stop()
+		in.source = a.Ladders.Pool.ConvertAudio(converting, in.source, a.Logger.With("stream", request.Stream))
 	}
 	if err := a.publishSource(ctx, in); err != nil {
 		return convertToRefusal(err)
