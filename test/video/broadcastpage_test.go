@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 
@@ -68,8 +69,8 @@ func TestBroadcastPageGoesLiveWithSound(t *testing.T) {
 			viewer := openPlayer(t, c, stream, playerKinds[kind])
 			viewer.waitForPlayback(t, 2)
 			viewer.waitForSound(t)
-			viewer.acceptFatalError(t) // a stall of the machine may cause one
 			seller.waitForCondition(t, `parseInt(document.getElementById("viewers").textContent) > 0`)
+			viewer.acceptFatalError(t) // a stall of the machine may cause one
 		})
 	}
 	const getTrack = `document.querySelector("video").srcObject.get%sTracks()[0]`
@@ -85,7 +86,7 @@ func TestBroadcastPageGoesLiveWithSound(t *testing.T) {
 	if codecs := epochs[0].broadcast.Renditions[0].Codecs; !strings.HasSuffix(codecs, ",opus") {
 		t.Errorf("got the codecs %q, expected Opus", codecs)
 	}
-	options := playerOptions{Token: c.signReplayToken(t, stream), Replay: fmt.Sprint(epochs[0].broadcast.Epoch)}
+	options := playerOptions{Token: c.signReplayToken(t, stream), Replay: "latest"}
 	viewer := openPlayer(t, c, stream, options)
 	viewer.waitForSound(t)
 }
@@ -101,10 +102,9 @@ func TestBroadcastPageLeavesADrainingRelayAndADeadOne(t *testing.T) {
 	second := seller.waitUntilLive(t, first)
 	c.findRelay(t, second).Kill()
 	seller.waitUntilLive(t, first, second)
-	laterCount := len(c.readFirstHall(t, stream))
-	waitUntil(t, "the last relay has stored a segment", func() bool {
-		epochs := c.readFirstHall(t, stream)
-		return len(epochs) >= max(laterCount, 3) && len(epochs[len(epochs)-1].sets) > 0
+	earlierDuration := c.sumStoredDuration(t, stream)
+	waitUntil(t, "the third relay has stored media", func() bool {
+		return c.sumStoredDuration(t, stream) > earlierDuration+2*time.Second
 	})
 }
 

@@ -4,6 +4,7 @@ package video
 
 import (
 	"fmt"
+	"os"
 	"os/exec"
 	"strings"
 	"testing"
@@ -34,6 +35,15 @@ func checkSync(t *testing.T, path string) {
 			t.Errorf("the picture of second %d is %v later than its tone, expected at most %v", second, skew, tolerance)
 		}
 	}
+}
+
+func (c *testCluster) sumStoredDuration(t *testing.T, stream string) (duration time.Duration) {
+	for _, epoch := range c.readFirstHall(t, stream) {
+		for _, set := range epoch.sets {
+			duration += set[0].Duration
+		}
+	}
+	return duration
 }
 
 func (p *page) waitForSound(t *testing.T) {
@@ -79,18 +89,21 @@ func TestGStreamerPublishesBySRT(t *testing.T) {
 	t.Parallel()
 	const stream = "gstreamer"
 	c := startCluster(t, 1)
-	path := encodeFile(t, "input.mp4", formatMarkedInput()+encodeAudio+"-use_editlist 0")
+	// GStreamer closes its socket without waiting for its last packets to leave, so the source goes on after its marks.
+	const padding = "-vf trim=duration=13,tpad=stop_duration=10 -af atrim=duration=13,apad -t 23 "
+	path := encodeFile(t, "input.mp4", formatMarkedInput()+encodeAudio+padding+"-use_editlist 0")
 	address, streamID, _ := strings.Cut(c.formatSRTURL(t, stream), "&streamid=")
 	address, _, _ = strings.Cut(address, "?")
 	pipeline := fmt.Sprintf("-q filesrc location=%s ! qtdemux name=input mpegtsmux name=output alignment=7 ! "+
 		"srtsink uri=%s latency=3000 streamid=%q input.video_0 ! queue ! h264parse ! output. "+
 		"input.audio_0 ! queue ! aacparse ! output.", path, address, streamID)
-	requireNoError(t, startProcess(t, exec.Command("gst-launch-1.0", strings.Fields(pipeline)...)).waitForExit(t))
+	seller := startProcess(t, exec.Command("gst-launch-1.0", strings.Fields(pipeline)...))
+	waitUntil(t, "the marks are stored", func() bool { return c.sumStoredDuration(t, stream) > markedSeconds*time.Second })
+	seller.command.Process.Signal(os.Interrupt)
 	c.readEndedStream(t, stream)
 	replayPath := c.saveReplay(t, stream)
 	published, _ := decodeFrames(t, path, 0)
 	pictures, _ := decodeFrames(t, replayPath, 0)
-	// GStreamer closes its socket without waiting for its last packets to leave.
 	expectedCount := markedSeconds * markedFPS
 	checkFrames(t, "replayed pictures", pictures[:min(len(pictures), expectedCount)], published[:expectedCount], true)
 	checkSync(t, replayPath)

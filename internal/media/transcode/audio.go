@@ -4,12 +4,14 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/media"
@@ -20,9 +22,11 @@ const (
 	// audioCores is what one conversion reserves; see journal/whip.md.
 	audioCores = 0.03
 	aacBitrate = 128_000
-	// audioWriteTimeout ends a conversion whose ffmpeg no longer reads, and audioExitTimeout one that does not finish.
-	audioWriteTimeout = 500 * time.Millisecond
-	audioExitTimeout  = 5 * time.Second
+	// maxAudioLag is how far ffmpeg may fall behind before the video waits for it. The packager would replace audio that
+	// is twice as late with silence.
+	maxAudioLag = 400 * time.Millisecond
+	// audioTimeout ends a conversion whose ffmpeg makes no progress. It allows for a start on a busy machine.
+	audioTimeout = 10 * time.Second
 	// resultQueueLength spares the goroutines a switch for each sample.
 	resultQueueLength = 64
 )
@@ -33,8 +37,8 @@ var aacConfig, _ = media.NewAudioConfig(media.OpusConfig.SampleRate, media.OpusC
 var audioArguments = strings.Fields(fmt.Sprintf(`-nostdin -v error -protocol_whitelist pipe -probesize 32 -analyzeduration 1
 	-threads 1 -f mp4 -i pipe:0 -filter_threads 1 -c:a aac -aac_coder fast -b:a %d -flush_packets 1 -f adts pipe:1`, aacBitrate))
 
-// ConvertAudio returns source with its Opus as AAC, which every player decodes. If the pool has no cores for that, or
-// ffmpeg fails, Opus passes unchanged from then on. It stops reading source when ctx ends.
+// ConvertAudio returns source with its Opus as AAC, which every player decodes. If ffmpeg fails, Opus passes
+// unchanged from then on. It stops reading source when ctx ends.
 func (p *Pool) ConvertAudio(ctx context.Context, source media.Source, logger *slog.Logger) media.Source {
 	return &convertedSource{
 		pool: p, ctx: ctx, source: source, logger: logger, results: make(chan readResult, resultQueueLength),
@@ -107,18 +111,19 @@ func (s *convertedSource) readInput() error {
 	return context.Cause(s.ctx)
 }
 
+// convertSample starts ffmpeg only at the first frame, so that a sender that never connects costs none.
 func (s *convertedSource) convertSample(sample media.Sample) (err error) {
+	if len(sample.Data) == 0 {
+		sample.Config = aacConfig
+		s.sendSample(sample)
+		return nil
+	}
 	if s.encoder == nil {
 		if s.encoder, err = s.pool.startAudioEncoder(s.ctx, sample, s.sendSample); err != nil {
 			return err
 		}
 	}
-	if len(sample.Data) > 0 {
-		return s.encoder.writeFrame(sample)
-	}
-	sample.Config = aacConfig
-	s.sendSample(sample)
-	return nil
+	return s.encoder.writeFrame(sample)
 }
 
 func (s *convertedSource) stopEncoder() error {
@@ -131,9 +136,11 @@ func (s *convertedSource) stopEncoder() error {
 
 // audioEncoder is one ffmpeg. It gets the Opus frames without their gaps, and anchors give its output their times again.
 type audioEncoder struct {
-	input *os.File
-	kill  context.CancelFunc
-	done  chan error // gets the result once all output has been passed on
+	input          *os.File
+	kill           context.CancelFunc
+	progressed     chan struct{} // has an element after a frame of output
+	outputPosition atomic.Int64  // of the latest such frame
+	done           chan error    // gets the result once all output has been passed on
 
 	buffer   []byte
 	position time.Duration // of the next input frame
@@ -149,7 +156,8 @@ type anchor struct{ position, decodeTime time.Duration }
 func (p *Pool) startAudioEncoder(
 	ctx context.Context, first media.Sample, handleFrame func(media.Sample),
 ) (*audioEncoder, error) {
-	release, err := p.ReserveCores(audioCores, 0)
+	// Sound is not optional, so its cores are booked even if none are free. Later sellers then wait.
+	release, err := p.ReserveCores(audioCores, audioCores)
 	if err != nil {
 		return nil, err
 	}
@@ -173,17 +181,18 @@ func (p *Pool) startAudioEncoder(
 		release()
 		return nil, err
 	}
-	e := &audioEncoder{input: writer, kill: kill, done: make(chan error, 1)}
+	e := &audioEncoder{input: writer, kill: kill, progressed: make(chan struct{}, 1), done: make(chan error, 1)}
 	e.buffer = media.AppendInit(nil, []*media.Config{first.Config})
 	go func() {
 
 		if panics.Call(func() error { return e.readFrames(output, first, handleFrame) }) != io.EOF {
 			kill()
 		}
-		if err := command.Wait(); err != nil {
+		err := command.Wait()
+		release()
+		if err != nil {
 			e.done <- fmt.Errorf("ffmpeg ended with %w: %s", err, messages.getLastLine())
 		}
-		release()
 		close(e.done)
 	}()
 	return e, nil
@@ -196,13 +205,30 @@ func (e *audioEncoder) writeFrame(frame media.Sample) error {
 	frame.DecodeTime, frame.Duration = e.position, frame.Config.GetFrameDuration(frame.Data)
 	e.position += frame.Duration
 	e.buffer = media.AppendFragment(e.buffer, 1, [][]media.Sample{{frame}})
-	e.input.SetWriteDeadline(time.Now().Add(audioWriteTimeout))
+	e.input.SetWriteDeadline(time.Now().Add(audioTimeout))
 	_, err := e.input.Write(e.buffer)
 	e.buffer = e.buffer[:0]
+	if err == nil {
+		err = e.waitForOutput()
+	}
 	if err != nil {
 		e.kill()
 	}
 	return err
+}
+
+// waitForOutput returns nil once the output is within maxAudioLag of the input.
+func (e *audioEncoder) waitForOutput() error {
+	for e.position-time.Duration(e.outputPosition.Load()) > maxAudioLag {
+		select {
+		case <-e.progressed:
+		case err := <-e.done:
+			return cmp.Or(err, errors.New("ffmpeg ended before its input"))
+		case <-time.After(audioTimeout):
+			return fmt.Errorf("ffmpeg gave no frame in %v", audioTimeout)
+		}
+	}
+	return nil
 }
 
 // readFrames returns io.EOF after the last frame.
@@ -223,6 +249,11 @@ func (e *audioEncoder) readFrames(output io.Reader, template media.Sample, handl
 			template.Config, template.Keyframe, template.Data = aacConfig, true, data[headerSize:]
 			template.DecodeTime = e.findDecodeTime(aacConfig.GetAudioDuration(index))
 			handleFrame(template)
+			e.outputPosition.Store(int64(aacConfig.GetAudioDuration(index)))
+			select {
+			case e.progressed <- struct{}{}:
+			default:
+			}
 		}
 	}
 }
@@ -241,6 +272,6 @@ func (e *audioEncoder) findDecodeTime(position time.Duration) time.Duration {
 func (e *audioEncoder) close() error {
 	defer e.kill()
 	e.input.Close()
-	defer time.AfterFunc(audioExitTimeout, e.kill).Stop()
+	defer time.AfterFunc(audioTimeout, e.kill).Stop()
 	return <-e.done
 }

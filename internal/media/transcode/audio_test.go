@@ -33,7 +33,7 @@ func TestOpusPassesUnchangedIfItCannotBeConverted(t *testing.T) {
 		program        string
 		reservationErr error
 	}{
-		"no cores":        {"false", errors.New("no cores")},
+		"refused":         {"false", errors.New("no cores")},
 		"missing program": {"/nonexistent/ffmpeg", nil},
 		"program fails":   {"false", nil},
 	} {

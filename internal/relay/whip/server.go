@@ -77,7 +77,7 @@ func (s *Server) AddRoutes(ctx context.Context, mux *http.ServeMux) {
 	addRoute("POST "+endpoint, func(w http.ResponseWriter, request *http.Request) { s.serveOffer(ctx, w, request) })
 	addRoute("GET "+endpoint, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) })
 	for method, handle := range map[string]func(http.ResponseWriter, *http.Request, *session){
-		http.MethodGet: s.serveStatus, http.MethodPatch: serveFragment, http.MethodDelete: s.serveEnd,
+		http.MethodGet: s.serveStatus, http.MethodPatch: serveFragment, http.MethodDelete: serveEnd,
 	} {
 		addRoute(method+" "+endpoint+"/{session}", func(w http.ResponseWriter, request *http.Request) {
 			if found := s.sessions.find(request.PathValue("stream"), request.PathValue("session")); found != nil {
@@ -126,10 +126,9 @@ func (s *Server) serveStatus(w http.ResponseWriter, _ *http.Request, found *sess
 	json.NewEncoder(w).Encode(status) // a write error means that the client has left
 }
 
-// serveEnd answers with the status, since ffmpeg reports a response without a body as an error.
-func (s *Server) serveEnd(w http.ResponseWriter, request *http.Request, found *session) {
+func serveEnd(w http.ResponseWriter, _ *http.Request, found *session) {
 	found.peer.End()
-	s.serveStatus(w, request, found)
+	w.WriteHeader(http.StatusOK)
 }
 
 // serveFragment serves trickle ICE and ICE restarts.

@@ -16,8 +16,8 @@ const (
 	statusRetention = 10 * time.Second
 	// maxStreamSessionCount includes the sessions that have ended, so it also bounds the rate of one token's offers.
 	maxStreamSessionCount = 16
-	// maxPendingCount bounds the sessions that have sent no frame yet.
-	maxPendingCount = 512
+	// maxPendingCount bounds the sessions that have sent no frame yet. Each takes about 0.5 MB.
+	maxPendingCount = 256
 )
 
 // sessionTable holds the sessions whose senders are authorized. It is safe for concurrent use.
