@@ -27,3 +27,7 @@ Considered and not built:
 - Sending the group as segments that are only stored. The pictures after it are then undecodable for viewers, who would lose the audio too until the next keyframe.
 - Storing the dropped pictures in a burst of 0.1 ms each before that keyframe. The case would pass, and no player would show them at their time.
 - Allowing 8 s of burst at the same declaration. Those bytes would be reserved on no link.
+
+**Later, a hold:** Skipped *reference* pictures copy the last picture exactly. With `max_num_ref_frames` 1 and `pic_order_cnt_type` 2, a whole cycle of `frame_num` of them leaves the decoder
+as it was, so the encoder's next picture follows unchanged, at no bitrate. x264 without B-frames is such an encoder up to the preset `veryfast`. Nobody can join during a hold, so it is used only where the group
+does not fit, and for at most 12 s. With several references the copies would evict the older ones, and the known issue remains (`REFERENCES=3`). `TestHeldStillPicturesDecodeExactly` compares the decoded pictures.
