@@ -49,7 +49,7 @@ function isBroadcasting() {
 }
 
 /** @param {Broadcaster} source */
-function describeState({ state, refusal }) {
+function describeState({ state, refusal, warning }) {
   const waitSeconds = Math.ceil((refusal?.estimated_wait_ms ?? 0) / 1000);
   switch (state) {
     case "connecting":
@@ -63,7 +63,7 @@ function describeState({ state, refusal }) {
     case "stopped":
       return "Your broadcast has ended.";
     default:
-      return "";
+      return warning && `You are live, but ${warning}.`;
   }
 }
 

@@ -55,6 +55,7 @@ export class Broadcaster extends EventTarget {
   /** @type {import("./whipsession.js").Refusal | undefined} why it is queued, has failed, or finds no relay */
   refusal;
   viewerCount = 0;
+  warning = "";
   /** @type {import("./whipsession.js").Uplink | undefined} */
   uplink;
   /** @type {string | undefined} the base URL of the relay in use */
@@ -278,6 +279,7 @@ export class Broadcaster extends EventTarget {
     } else {
       this.state = this.#hasBeenLive ? "reconnecting" : "connecting";
     }
+    this.warning = current?.status.warning ?? "";
     this.relay = current?.relay;
     this.uplink = current?.uplink;
     this.viewerCount = current?.status.viewer_count ?? this.viewerCount;

@@ -10,7 +10,7 @@ const RAMP_UP_MS = 4000;
 
 /**
  * @typedef {{code: string, message?: string, reason?: string, estimated_wait_ms?: number}} Refusal
- * @typedef {{state: string, refusal?: Refusal, draining?: boolean, viewer_count?: number}} Status
+ * @typedef {{state: string, refusal?: Refusal, warning?: string, draining?: boolean, viewer_count?: number}} Status
  * @typedef {object} Uplink
  * @property {number} bitrate of the audio and video being sent, in bit/s
  * @property {number} roundTripSeconds

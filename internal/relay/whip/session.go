@@ -38,9 +38,11 @@ const (
 type Status struct {
 	State string `json:"state"`
 	// Refusal says what a queued session waits for, and why one has ended unless its sender ended it.
-	Refusal     *wire.Refusal `json:"refusal,omitempty"`
-	IsDraining  bool          `json:"draining"`
-	ViewerCount int           `json:"viewer_count"`
+	Refusal *wire.Refusal `json:"refusal,omitempty"`
+	// Warning is for the seller of a live session, such as that its bitrates displace viewers.
+	Warning     string `json:"warning,omitempty"`
+	IsDraining  bool   `json:"draining"`
+	ViewerCount int    `json:"viewer_count"`
 }
 
 // session is one sender, and the media.Source of its Request.
@@ -121,7 +123,7 @@ func (s *session) negotiate() error {
 func (s *session) handleEvent(event client.PublisherEvent) {
 	switch event.Kind {
 	case client.PublisherConnected, client.PublisherLadderChanged:
-		s.setStatus(Status{State: stateLive})
+		s.setStatus(Status{State: stateLive, Warning: event.Warning})
 	case client.PublisherQueued:
 		refusal := wire.Refusal{Code: wire.CodeQueued}
 		if cause, isRefusal := errors.AsType[*wire.Refusal](event.Err); isRefusal {
