@@ -41,7 +41,7 @@ func (c *Controller) judgeAttrition(now time.Time, client *Client, evidence *pro
 		return VerdictKeep
 	case evidence == nil && !c.hasLostCapacity(left):
 		return VerdictKeep
-	case evidence == nil, evidence.isDown, left.isDemoted() && client.Handoff == wire.HandoffUpstreamLost:
+	case evidence == nil, evidence.isDown, c.hasCollapsed(left), left.isDemoted() && client.Handoff == wire.HandoffUpstreamLost:
 		c.extendLargeLoss(now)
 		return VerdictLower
 	case evidence.isPending():
@@ -53,6 +53,11 @@ func (c *Controller) judgeAttrition(now time.Time, client *Client, evidence *pro
 // hasLostCapacity reports whether left hands viewers off for a fault of its own, and not for their paths.
 func (c *Controller) hasLostCapacity(left *peer) bool {
 	return left.isDemoted() && !slices.Contains(c.cluster.withheld.peers, left)
+}
+
+// hasCollapsed reports whether left offers nothing at all. It still answers probes, but sends its viewers no heartbeats.
+func (c *Controller) hasCollapsed(left *peer) bool {
+	return left.penaltyShare == 1 && c.hasLostCapacity(left)
 }
 
 // areSeveralDemoted reports whether minDemotedCount edges or cloud relays are demoted beside the one with the tag

@@ -53,3 +53,11 @@ func TestHandoffWhileAParentIsSilentBlamesNoEdge(t *testing.T) {
 		t.Errorf("failovers = %v, expected none", report.Failovers)
 	}
 }
+
+func TestViewerOfACollapsedRelayIsLoweredAlthoughThatAnswersProbes(t *testing.T) {
+	c := newLossCluster(1, 1)
+	c.penalize(testRate, 0, 7, 13)
+	if count := c.countLowered(3, 1); count != 3 {
+		t.Errorf("%d of 3 viewers of edge-0 were lowered, expected all", count)
+	}
+}
