@@ -138,8 +138,9 @@ const (
 	PublisherLost PublisherEventKind = "lost"
 	// PublisherLadderChanged: the broadcast continues at Relay with Renditions, from sequence First. The earlier connection is closed.
 	PublisherLadderChanged PublisherEventKind = "ladder_changed"
-	// PublisherUplinkChanged: the uplink carries Bitrate. An encoder should stay a fifth below that, over all the renditions
-	// that are sent. The event first comes when the uplink is too slow, and then whenever the estimate changes.
+	// PublisherUplinkChanged: the uplink carries Bitrate. An encoder should stay a fifth below that, over all the
+	// renditions that are sent. The event first comes when the uplink is too slow, and then whenever the estimate
+	// changes.
 	PublisherUplinkChanged PublisherEventKind = "uplink_changed"
 	// PublisherStopped: the cluster ended the broadcast with Err. Only PublisherAcked and PublisherLost follow.
 	PublisherStopped PublisherEventKind = "stopped"

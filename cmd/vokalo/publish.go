@@ -54,7 +54,8 @@ func newPublishCommand() *cobra.Command {
 	flags.StringSliceVar(&options.BackupEntries, "backup-relay", nil, "base URL to try when no entry relay answers")
 	flags.StringVar(&options.Token, "token", "", "publish token from vokalo token (default $"+publishTokenVariable+")")
 	flags.BoolVar(&options.Pinned, "pin", false, "ask the entry relay not to redirect")
-	flags.BoolVar(&options.AcceptLower, "accept-lower", false, "in a full cluster, start with only the lowest rendition instead of waiting; on a slow uplink, drop the highest")
+	flags.BoolVar(&options.AcceptLower, "accept-lower", false,
+		"start with only the lowest rendition instead of waiting in a full cluster, and drop renditions on a slow uplink")
 	flags.UintSliceVar(&kbps, "kbps", []uint{400, 1200, 2560}, "kbit/s of the renditions low, mid and high")
 	flags.DurationVar(&duration, "duration", 0, "end the broadcast after this long (default: at Ctrl-C)")
 	flags.DurationVar(&options.AckTimeout, "ack-timeout", client.DefaultAckTimeout, "at the end, give up the unacknowledged segments once none has been stored for this long")

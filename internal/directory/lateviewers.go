@@ -14,7 +14,9 @@ import (
 type lateViewerTotals map[string]admin.LateViewers
 
 // addReport blames a late stream on its broadcaster if isSellerLate, and otherwise on the tree.
-func (totals lateViewerTotals) addReport(node *state.Node, report *topology.Report, isSellerLate func(stream string) bool) {
+func (totals lateViewerTotals) addReport(
+	node *state.Node, report *topology.Report, isSellerLate func(stream string) bool,
+) {
 	region := cmp.Or(node.Region, getTierName(node))
 	total := totals[region]
 	total.Region, total.ViewerCount = region, total.ViewerCount+report.Viewers

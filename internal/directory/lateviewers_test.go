@@ -17,7 +17,9 @@ func TestStatusHasLateViewersByRegionAndCause(t *testing.T) {
 		node := &state.Node{Node: topology.Node{Role: topology.RoleRelay, Tier: topology.TierCentral, Region: region}}
 		totals.addReport(node, &topology.Report{Viewers: viewerCount, Late: late}, isSellerLate)
 	}
-	addRelay("west", 100, &topology.LateReport{Paths: 2, Streams: map[string]int{"phone": 8, "studio": 3}, OtherStreams: 1})
+	addRelay("west", 100, &topology.LateReport{
+		Paths: 2, Streams: map[string]int{"phone": 8, "studio": 3}, OtherStreams: 1,
+	})
 	addRelay("west", 100, &topology.LateReport{Relay: 5})
 	addRelay("west", 100, nil)
 	addRelay("east", 100, nil)
@@ -36,7 +38,8 @@ func TestStatusHasLateViewersByRegionAndCause(t *testing.T) {
 			summaries = append(summaries, problem.Summary)
 		}
 	}
-	if expected := "Late viewers: 19 of 300 in west (paths 2, relay 5, tree 4, seller 8)"; !slices.Equal(summaries, []string{expected}) {
-		t.Errorf("the problems are %q, expected only %q", summaries, expected)
+	const expectedSummary = "Late viewers: 19 of 300 in west (paths 2, relay 5, tree 4, seller 8)"
+	if !slices.Equal(summaries, []string{expectedSummary}) {
+		t.Errorf("the problems are %q, expected only %q", summaries, expectedSummary)
 	}
 }

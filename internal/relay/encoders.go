@@ -37,8 +37,8 @@ func (r *relay) serveEncoders(ctx context.Context, node config.Node, mux *http.S
 	go localServer.Serve(gateway)
 	adapter := &encoder.Adapter{
 		Publisher: client.PublisherOptions{
-			Entries: []string{encoder.LocalURL}, Dial: gateway.Dial, Pinned: true, GetTLSConfig: r.keys.NewPublicClientConfig,
-			IgnoreUplink: true,
+			Entries: []string{encoder.LocalURL}, Dial: gateway.Dial, Pinned: true,
+			GetTLSConfig: r.keys.NewPublicClientConfig, IgnoreUplink: true,
 		},
 		Admit: func(stream, token string) (func(), error) {
 			if refusal := r.directory.AuthorizeEncoder(ctx, stream, token); refusal != nil {

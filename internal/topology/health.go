@@ -62,7 +62,8 @@ type IngestReport struct {
 	AckBacklog             int     `json:"backlog,omitempty"`
 	// SlowSpeed is media time over real time while the input lastingly falls behind, and otherwise 0.
 	SlowSpeed float32 `json:"slow_speed,omitempty"`
-	// IsLate says that the broadcaster has lately sent a chunk too late or skipped a segment, on a link that is not full.
+	// IsLate says that the broadcaster has lately sent a chunk too late or skipped a segment, on a link that is not
+	// full.
 	IsLate bool `json:"late,omitempty"`
 
 	AcceptsCues bool   `json:"accepts_cues,omitempty"`

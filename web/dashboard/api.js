@@ -17,7 +17,8 @@
  *   waiting_viewer_count: number}} SiteLink
  * @typedef {{region: string, viewer_count: number, paths: number, relay: number, tree: number,
  *   seller: number}} LateViewers
- * @typedef {Load & {late_viewers?: LateViewers[], health: string, problems: Problem[], replicas: Replica[], leader: string, term: number, shard_count: number,
+ * @typedef {Load & {late_viewers?: LateViewers[], health: string, problems: Problem[], replicas: Replica[],
+ *   leader: string, term: number, shard_count: number,
  *   stalled_viewer_count: number, queued_stream_count: number, ready: boolean, not_ready_reason?: string,
  *   partial?: boolean, cdn_viewer_count: number, site_link?: SiteLink, autoscaler?: Autoscaler}} Status
  * @typedef {{viewer_count: number, broadcaster_count: number, encoder_count: number, limit: number, reserved: number,

@@ -27,13 +27,15 @@ const MAX_LATE_REGION_COUNT = 3;
 
 /** @param {import("./api.js").LateViewers[]} regions */
 function createLateTotal(regions) {
-  const countLate = (/** @type {typeof regions[0]} */ region) => LATE_CAUSES.reduce((sum, cause) => sum + region[cause], 0);
+  /** @param {import("./api.js").LateViewers} region */
+  const countLate = (region) => LATE_CAUSES.reduce((sum, cause) => sum + region[cause], 0);
   const details = regions.toSorted((a, b) => countLate(b) - countLate(a)).map((region) => {
     const causes = LATE_CAUSES.filter((cause) => region[cause] > 0);
     return `${region.region}: ${causes.map((cause) => `${cause} ${formatCount(region[cause])}`).join(", ")}`;
   });
   const omittedCount = details.length - MAX_LATE_REGION_COUNT;
-  const detail = details.slice(0, MAX_LATE_REGION_COUNT).join("; ") + (omittedCount > 0 ? `; ${omittedCount} more` : "");
+  const omitted = omittedCount > 0 ? `; ${omittedCount} more` : "";
+  const detail = details.slice(0, MAX_LATE_REGION_COUNT).join("; ") + omitted;
   const lateCount = regions.reduce((sum, region) => sum + countLate(region), 0);
   return createTotal("Late viewers", formatCount(lateCount), detail, "warning");
 }

@@ -90,8 +90,9 @@ func (e *epoch) OnDisconnect(relay string, cause error) {
 func (e *epoch) OnWait(delay time.Duration, outcome race.Outcome) {
 	isQueued := outcome.Refusal != nil && outcome.Refusal.Code == wire.CodeQueued
 	e.wasQueued = e.wasQueued || isQueued
+	hasAlternative := isQueued && e.config.Request.Ladder.AcceptLower || e == e.show.next && e.show.isAutomatic
 	switch {
-	case e.state == stateOpening && (isQueued && e.config.Request.Ladder.AcceptLower || e == e.show.next && e.show.isAutomatic):
+	case e.state == stateOpening && hasAlternative:
 		e.isRefused, e.refusingRelay = true, outcome.Relay
 	case e.isOnAir():
 		e.show.observer.OnWait(delay, outcome)

@@ -11,7 +11,8 @@ import (
 const (
 	// socketDuration of media, beyond a round trip, keeps a socket busy until the next status.
 	socketDuration = 500 * time.Millisecond
-	// maxLiveDelay, from a segment's end until the gateway has it, leaves the relays their part of the delivery deadline.
+	// maxLiveDelay, from a segment's end until the gateway has it, leaves the relays their part of the delivery
+	// deadline.
 	maxLiveDelay = 2750 * time.Millisecond
 	// The forecast of that delay takes at least minRateFactor times the bitrate, since a stall is usually short.
 	minRateFactor = 0.6

@@ -8,7 +8,8 @@ import (
 )
 
 const (
-	// A probe's rate grows by probeGrowth in each second without a backlog, so that it overshoots a narrow uplink by little.
+	// A probe's rate grows by probeGrowth in each second without a backlog, so that it overshoots a narrow uplink by
+	// little.
 	probeGrowth = 1.3
 	// It passes at the first status without a backlog after minProbeHold at its target, and fails after maxProbeHold.
 	minProbeHold, maxProbeHold = 3 * time.Second, 5 * time.Second
@@ -50,8 +51,9 @@ func (p *uplinkProbe) advance(now, chunkDuration time.Duration, mediaBitrate flo
 	c := p.connection
 	maxDelay := probeDelay + time.Duration(probeRoundTripShare*float64(c.transit.roundTrip))
 	hasReachedTarget := p.reachedAt > 0
+	isBehind := c.transit.queueDelay > maxDelay || p.backloggedTime > maxProbeBacklogTime
 	switch {
-	case c.transit.queueDelay > maxDelay || p.backloggedTime > maxProbeBacklogTime || now-c.progress.lastHeard > maxStatusGap:
+	case isBehind || now-c.progress.lastHeard > maxStatusGap:
 		return probeFailed
 	case hasReachedTarget && c.progress.lastHeard-p.reachedAt >= minProbeHold && !c.transit.isBacklogged():
 		return probePassed

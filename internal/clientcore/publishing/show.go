@@ -198,9 +198,9 @@ func (s *Show) applyTransitions(now time.Duration) {
 	s.reviewNextEpoch()
 }
 
-// Write is Machine.Write. chunk has a part for every rendition, whether or not it is sent. An automatic change of ladder
-// takes effect after a chunk with BeforeKeyframe, so that GetPosition is exact; for a source that never sets that,
-// before one with Keyframe.
+// Write is Machine.Write. chunk has a part for every rendition, whether or not it is sent. An automatic change of
+// ladder takes effect after a chunk with BeforeKeyframe, so that GetPosition is exact; for a source that never sets
+// that, before one with Keyframe.
 func (s *Show) Write(now, captureEnd time.Duration, chunk segment.Chunk) error {
 	if chunk.Keyframe && !s.announcesKeyframes && s.current.anchor.Index > 0 {
 		s.switchIfReady(now)

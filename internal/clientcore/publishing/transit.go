@@ -8,7 +8,8 @@ import (
 const (
 	// A connection is backlogged while its queueing delay exceeds minQueueDelay.
 	minQueueDelay = 100 * time.Millisecond
-	// Its delivery rate is measured over at least minRateWindow of a backlog, and over the last maxRateWindow of a longer one.
+	// Its delivery rate is measured over at least minRateWindow of a backlog, and over the last maxRateWindow of a
+	// longer one.
 	minRateWindow, maxRateWindow = time.Second, 2500 * time.Millisecond
 	// slowStartRoundTripCount after its first chunk, a connection's rate says nothing about its path.
 	slowStartRoundTripCount = 8
@@ -54,7 +55,8 @@ func (m *transitMeter) recordSend(now time.Duration, chunk *bufferedChunk) {
 	m.paddingSize = 0
 }
 
-// recordStatus notes a status that confirms the first receivedCount chunks. unsentDuration of media waits for the socket.
+// recordStatus notes a status that confirms the first receivedCount chunks. unsentDuration of media waits for the
+// socket.
 func (m *transitMeter) recordStatus(now time.Duration, receivedCount uint64, unsentDuration time.Duration) {
 	for len(m.unconfirmed) > 0 && m.confirmedCount < receivedCount {
 		m.confirmedCount++

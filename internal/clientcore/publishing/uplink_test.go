@@ -29,15 +29,17 @@ func TestLadderFollowsAnUplinkThatFallsAndRecovers(t *testing.T) {
 			duration      time.Duration
 			expectedCount int
 		}{
-			{8e6, 30 * time.Second, 3}, {2.5e6, 90 * time.Second, 2}, {1e6, 30 * time.Second, 1}, {8e6, 100 * time.Second, 3},
+			{8e6, 30 * time.Second, 3}, {2.5e6, 90 * time.Second, 2},
+			{1e6, 30 * time.Second, 1}, {8e6, 100 * time.Second, 3},
 		} {
-			for m.uplink.probe != nil || m.current.current.transit.isBacklogged() { // a fall during a probe is noticed later
+			// A fall during a probe is noticed later.
+			for m.uplink.probe != nil || m.current.current.transit.isBacklogged() {
 				m.run(time.Second)
 			}
 			m.bitrate = step.bitrate
 			moveCount := m.moveCount // on a short path it first tries another gateway, which repeats a segment
 			if lateCount := m.run(step.duration); lateCount > m.moveCount-moveCount || m.moveCount > 1 {
-				t.Errorf("%d late segments at %.0f bit/s and %d moves in all, expected at most one move, and no other late segment",
+				t.Errorf("%d late segments at %.0f bit/s and %d moves in all, expected at most one, at a move",
 					lateCount, step.bitrate, m.moveCount)
 			}
 			m.expectRenditionCount(step.expectedCount)
@@ -91,7 +93,7 @@ func TestUplinkBelowTheLowestRenditionSkipsSegmentsInsteadOfMoving(t *testing.T)
 		m.run(20 * time.Second)
 		moveCount := m.moveCount
 		if lateCount := m.run(100 * time.Second); lateCount > 40 || m.moveCount != moveCount {
-			t.Errorf("%d of 100 segments were late after %d moves, expected at most 40 on an uplink that is a fifth short, and 0",
+			t.Errorf("%d of 100 segments were late after %d moves, expected at most 40 and 0",
 				lateCount, m.moveCount-moveCount)
 		}
 		m.expectAllStored()
@@ -137,12 +139,15 @@ func TestEncoderThatFollowsTheEstimateStaysOnTime(t *testing.T) {
 			return lateCount
 		}
 		follow(20)
-		if lateCount, bitrate := follow(60), float64(m.GetUplinkBitrate()); lateCount > 0 || bitrate < 1.2e6 || bitrate > 1.7e6 {
-			t.Errorf("%d late segments with an estimate of %.0f bit/s, expected 0 and about 1500000", lateCount, bitrate)
+		lateCount, bitrate := follow(60), float64(m.GetUplinkBitrate())
+		if lateCount > 0 || bitrate < 1.2e6 || bitrate > 1.7e6 {
+			t.Errorf("%d late segments with an estimate of %.0f bit/s, expected 0 and about 1500000",
+				lateCount, bitrate)
 		}
 		m.bitrate = 8e6
 		if follow(100); m.encoderShare != 1 {
-			t.Errorf("the estimate is %d bit/s after the uplink's recovery, expected room for %d", m.GetUplinkBitrate(), ladder[0].Bitrate)
+			t.Errorf("the estimate is %d bit/s after the uplink's recovery, expected room for %d",
+				m.GetUplinkBitrate(), ladder[0].Bitrate)
 		}
 	})
 }

@@ -161,7 +161,8 @@ func (m *uplinkModel) exchangeRecords(c *Connection, socket *modelConnection) {
 			socket.resendsAt = m.now + 2*time.Second
 		}
 		socket.statuses = append(socket.statuses, delayedStatus{m.now + m.roundTrip, socket.next})
-		socket.next, socket.statusAt = wire.IngestStatus{ReceivedCount: socket.next.ReceivedCount}, m.now+modelStatusInterval
+		socket.next = wire.IngestStatus{ReceivedCount: socket.next.ReceivedCount}
+		socket.statusAt = m.now + modelStatusInterval
 	}
 	for len(socket.statuses) > 0 && socket.statuses[0].arrivesAt <= m.now {
 		m.HandleFrame(m.now, c, toFrame(socket.statuses[0].status))
@@ -184,7 +185,8 @@ func (m *uplinkModel) receive(c *Connection, socket *modelConnection, frame wire
 			return
 		}
 		socket.next.Acked.Add(chunk.Anchor.Index)
-		socket.skipped = slices.DeleteFunc(socket.skipped, func(index uint32) bool { return index == chunk.Anchor.Index })
+		isStored := func(index uint32) bool { return index == chunk.Anchor.Index }
+		socket.skipped = slices.DeleteFunc(socket.skipped, isStored)
 		sequence := segment.NewSequence(c.machine.GetEpoch(), chunk.Anchor.Index)
 		if m.now+m.roundTrip/2-m.capturedAt[sequence] <= maxOnTimeAge {
 			delete(m.capturedAt, sequence)
@@ -198,6 +200,7 @@ func (m *uplinkModel) expectAllStored() {
 	m.bitrate = 100e6
 	m.run(2 * time.Minute)
 	if unackedCount := len(m.written) - len(m.settled); unackedCount > 1 || m.lossCount > 0 {
-		m.t.Errorf("%d segments are unacknowledged and %d lost, expected only the newest and 0", unackedCount, m.lossCount)
+		m.t.Errorf("%d segments are unacknowledged and %d lost, expected only the newest and 0",
+			unackedCount, m.lossCount)
 	}
 }

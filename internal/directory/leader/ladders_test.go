@@ -42,12 +42,13 @@ func TestStreamWithASlowViewerIsNamedWhileItIsWatched(t *testing.T) {
 	f := newFleet(2)
 	f.runFor(time.Second, f.ids)
 	watched := []topology.StreamReport{{Stream: "other", Viewers: 1}, {Stream: "shop", Viewers: 1}}
+	late := &topology.LateReport{SlowStreams: []string{"shop"}}
 	for step, test := range []struct {
 		report   topology.Report
 		expected []string
 	}{
 		{topology.Report{Streams: watched}, nil},
-		{topology.Report{Streams: watched, Late: &topology.LateReport{SlowStreams: []string{"shop"}}}, []string{"shop"}},
+		{topology.Report{Streams: watched, Late: late}, []string{"shop"}},
 		{topology.Report{Streams: watched}, []string{"shop"}},
 		{topology.Report{Streams: watched[:1]}, nil},
 	} {

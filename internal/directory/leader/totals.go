@@ -137,7 +137,8 @@ func convertReport(report *topology.StreamReport, isOrigin bool) StreamTotal {
 		} else if report.Ingest != nil && report.Ingest.SlowSpeed > 0 {
 			share.SlowCount = 1
 		}
-		if ingest := report.Ingest; ingest != nil && (ingest.IsLate || ingest.SilenceMillis > 0 || ingest.SlowSpeed > 0) {
+		ingest := report.Ingest
+		if ingest != nil && (ingest.IsLate || ingest.SilenceMillis > 0 || ingest.SlowSpeed > 0) {
 			share.LateCount = 1
 		}
 	} else if report.Epoch != 0 {

@@ -14,7 +14,8 @@ const resumeSegmentCount = 2
 
 // fall is a change to a lower rendition that only the fault log or the broadcaster's record can allow.
 type fall struct {
-	// IsResume says that a fault with may_lower can allow it. At is then the time of the accept, and else of the segment.
+	// IsResume says that a fault with may_lower can allow it. At is then the time of the accept, and else of the
+	// segment.
 	IsResume bool
 	At       time.Duration
 	// PreviousEpoch is that of the viewer's previous segment, or two below Sequence's if there was none: it may
@@ -81,8 +82,8 @@ func (v *Viewer) checkRendition(now time.Duration, segment Segment) {
 	isChosen := state.hasChosen && segment.Rendition >= state.chosen
 	if segment.Rendition < state.floor && !isChosen {
 		entry := fall{
-			At: now, PreviousEpoch: cmp.Or(state.epoch, max(getEpoch(segment.Sequence), 2)-2), Sequence: segment.Sequence,
-			FromRendition: state.floor, ToRendition: segment.Rendition,
+			At: now, PreviousEpoch: cmp.Or(state.epoch, max(getEpoch(segment.Sequence), 2)-2),
+			Sequence: segment.Sequence, FromRendition: state.floor, ToRendition: segment.Rendition,
 		}
 		if isResume && v.acceptsLower && v.shard.recorder.hasMayLower {
 			entry.IsResume, entry.At = true, state.resumedAt

@@ -16,7 +16,8 @@ func (r *run) followsBroadcaster(viewer *anomaly, entry fall) bool {
 	for _, record := range r.broadcasters[viewer.History.Name.Stream] {
 		for _, b := range record.Broadcasts {
 			isBetween := entry.PreviousEpoch < b.Epoch && b.Epoch <= getEpoch(entry.Sequence)
-			if highest := len(r.scenario.Renditions) - 1 - b.OmittedRenditions; isBetween && highest <= entry.ToRendition {
+			highest := len(r.scenario.Renditions) - 1 - b.OmittedRenditions
+			if isBetween && highest <= entry.ToRendition {
 				return true
 			}
 		}

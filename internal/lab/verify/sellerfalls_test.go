@@ -53,7 +53,8 @@ paths:
 			viewer.Finish(toDuration(50))
 			report := f.judgeRun()
 			if count := report.Violations[ForcedDowngrade]; count != test.expected || report.Passed != (count == 0) {
-				t.Errorf("violations are %v, expected only %d of %s: %+v", report.Violations, test.expected, ForcedDowngrade, report.Examples)
+				t.Errorf("violations are %v, expected only %d of %s: %+v",
+					report.Violations, test.expected, ForcedDowngrade, report.Examples)
 			}
 		})
 	}

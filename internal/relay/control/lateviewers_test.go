@@ -22,7 +22,11 @@ func TestEachLateViewerHasOneCause(t *testing.T) {
 		writeLag     time.Duration
 		isOverloaded bool
 		paths, relay int
-	}{"healthy relay": {paths: 5}, "overloaded relay": {isOverloaded: true, relay: 5}, "late writes": {writeLag: 3 * time.Second, relay: 40}} {
+	}{
+		"healthy relay":    {paths: 5},
+		"overloaded relay": {isOverloaded: true, relay: 5},
+		"late writes":      {writeLag: 3 * time.Second, relay: 40},
+	} {
 		var meter lateViewerMeter
 		var report *topology.LateReport
 		inputs := newLateViewerInputs(map[string]int{"late": 7, "single": 10, "ladder": 30})
@@ -58,6 +62,7 @@ func TestReportNamesOnlyTheMostWatchedLateStreams(t *testing.T) {
 	}
 	report := new(lateViewerMeter).finishPeriod(newLateViewerInputs(viewerCounts))
 	if len(report.Streams) != topology.MaxLateStreamCount || report.OtherStreams != 1+2 {
-		t.Errorf("%d streams and %d other viewers, expected %d and 3", len(report.Streams), report.OtherStreams, topology.MaxLateStreamCount)
+		t.Errorf("%d streams and %d other viewers, expected %d and 3",
+			len(report.Streams), report.OtherStreams, topology.MaxLateStreamCount)
 	}
 }

@@ -157,7 +157,8 @@ func TestPathIsSlowOnlyIfSegmentsKeepTakingLongerThanTheyLast(t *testing.T) {
 			c.backlog, c.busyTime = 0, c.busyTime+deliveryTime
 			r.run(max(time.Second-deliveryTime, 0))
 		}
-		if slowTimes := r.TakeEvidence().SlowTimes; slowTimes["shop"] >= 3*slow != test.isSlow || len(slowTimes) > 0 != test.isSlow {
+		slowTimes := r.TakeEvidence().SlowTimes
+		if test.isSlow && slowTimes["shop"] < 3*slow || !test.isSlow && len(slowTimes) > 0 {
 			t.Errorf("%s: the slow times are %v, expected isSlow = %v", name, slowTimes, test.isSlow)
 		}
 	}

@@ -21,7 +21,8 @@ type Ladders struct {
 	Unavailable error
 	// IsDemanded reports whether a stream should have a ladder now. It must be safe for concurrent use.
 	IsDemanded func(stream string) bool
-	// A stream that only HasSlowViewer gets a ladder if SparePool has the CPU, and loses it to a stream that IsDemanded.
+	// A stream that only HasSlowViewer gets a ladder if SparePool has the CPU, and loses it to a stream that
+	// IsDemanded.
 	// Both may be nil.
 	HasSlowViewer func(stream string) bool
 	SparePool     *transcode.Pool

@@ -10,7 +10,9 @@ import (
 )
 
 func TestLadderForASlowViewerYieldsOnlyToARequiredOne(t *testing.T) {
-	full := &transcode.Pool{ReserveCores: func(_, _ float64) (func(), error) { return nil, errors.New("no CPU is free") }}
+	full := &transcode.Pool{
+		ReserveCores: func(_, _ float64) (func(), error) { return nil, errors.New("no CPU is free") },
+	}
 	ladders := &Ladders{
 		Pool: full, SparePool: full, IsDemanded: func(stream string) bool { return stream == "hot" },
 		HasSlowViewer: func(stream string) bool { return stream != "other" },
@@ -18,7 +20,8 @@ func TestLadderForASlowViewerYieldsOnlyToARequiredOne(t *testing.T) {
 	expectDemand := func(stream string, at time.Time, expected ladderDemand, expectedYield bool) {
 		t.Helper()
 		if demand, mustYield := ladders.getDemand(stream, at); demand != expected || mustYield != expectedYield {
-			t.Errorf("stream %q has demand %d and mustYield = %v, expected %d and %v", stream, demand, mustYield, expected, expectedYield)
+			t.Errorf("stream %q has demand %d and mustYield = %v, expected %d and %v",
+				stream, demand, mustYield, expected, expectedYield)
 		}
 	}
 	startedAt, plan := time.Now(), transcode.Plan{Source: new(media.Config)}

@@ -35,7 +35,8 @@ type Evidence struct {
 	Resources resource.Sample // the zero value for a relay that only its link limits
 	// IsIsolated says that the relay reaches no upstream, or that most of its subscribers hear it late.
 	IsIsolated bool
-	// AreLinksClear says that the relay's heartbeats meet no standing queue or heavy loss, which a full link would give them.
+	// AreLinksClear says that the relay's heartbeats meet no standing queue or heavy loss, which a full link would give
+	// them.
 	AreLinksClear bool
 }
 
