@@ -27,6 +27,27 @@ The deterministic simulator, with the 16 relays of `displaced_test.go`. Seeds 1 
 | A region is killed, 850 viewers, who fit | 128 and 29 lowered | 0 and 0, and no miss |
 | The same with 920 | 139 and 130 | 54 and 0, and no miss |
 
+With real processes on 8 cores, `cloud-reclaim` failed with the first version (3 lowered, no miss), and passed after the fix for small streams below. One run each, seed 511.
+
+## Misses and drops by the share of edges lost
+
+The method and the ideal system are those of [the first curve](large-losses.md#misses-and-drops-by-the-share-of-edges-lost): 50 edges, killed at random, back after 15 s. One run each on bfa1cbfe.
+
+| Edges lost | With inference: missed / dropped | With probes | Lowered | 98% restored after the edges' return | Ideal |
+| --- | --- | --- | --- | --- | --- |
+| 2% | 0 / 0 | 0 / 0 | 0 | | 0 / 0 |
+| 4% | 0 / 0 | 0 / 0 | 0 | | 0 / 0 |
+| 8% | 13 / 1 | 27 / 2 | 14 | Before it | 0 / 0 |
+| 16% | 139 / 9 | 176 / 11 | 973 | 2 s | 0 / 0 |
+| 24% | 3,283 / 91 | 844 / 41 | 1,576 | 3 s | 0 / 0 |
+| 32% | 12,916 / 698 | 5,389 / 191 | 2,104 | 8 s | 0 / 0 |
+| 40% | 23,844 / 1,614 | 19,337 / 987 | 2,448 | 10 s | about 170 / 95 |
+
+Other changes lie between the two commits, so the gain is not the probes' alone. It recovers within 10 s, but does not degrade in proportion. Up to 24% the drops are about the HLS players that lose all three holders.
+Above that the site's link overflows, and 6 and 2 viewers were lowered whose relay was congested, or had just returned and got no copies.
+
+Edges that hold their moves until the displaced have left the site's link passed the small case of that overflow on 7 of 8 seeds instead of 3 of 6. Up to two thirds of the lowered viewers then still waited 10 s after the edges' return, so it was not kept.
+
 ## Wrong guesses
 
 - That the displaced fit in all of the nominal free capacity. At 84% of it every edge stood at 97%, and 5 segments were missed: a viewer is 1.4% of these links, and playlists and catch-up take the rest. Lowering now begins at 80%, and not at two thirds.

@@ -24,11 +24,11 @@ const (
 	assumedFreeShare = 0.05
 
 	// Shares of the capacity elsewhere that a relay may use between two hints.
-	rebalanceFactor = 0.5
+	rebalanceFactor = 0.9
 	drainFactor     = 0.25
 	handBackFactor  = 0.25
 	// Shares of its own link that a relay may move between two hints.
-	maxRebalanceShare = 0.05
+	maxRebalanceShare = 0.1
 	maxLateMoveShare  = 0.01
 )
 

@@ -43,7 +43,7 @@ func (c *Controller) renewIntakeHold() {
 // renewDemandHold keeps from upgrades what newcomers will need beyond the free cloud relays.
 func (c *Controller) renewDemandHold() {
 	queuedRate := max(c.queue.total.rate, c.cluster.queuedRatePerRelay)
-	expectedRate := max(c.forecast.growth, 0)*demandHorizon.Seconds() + queuedRate
+	expectedRate := c.forecast.getGrowth()*demandHorizon.Seconds() + queuedRate
 	c.ledger.SetHold(ledger.Hold{
 		Reason: ledger.HoldExpectedDemand, Rate: expectedRate - c.cluster.cloudFreePerRelay,
 		BlockedPriorities: ledger.Upgrades,
