@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"path"
 	"strings"
 	"time"
 
@@ -89,6 +90,10 @@ func printInstructions(output io.Writer, local *cluster.Cluster, watchURL string
 	if err != nil {
 		return err
 	}
+	replayToken, err := keys.SignToken(auth.ScopeReplay, path.Base(watchURL), time.Now(), tokenLifetime)
+	if err != nil {
+		return err
+	}
 	// The full path also works for a binary that `go run` built.
 	executable, err := os.Executable()
 	if err != nil {
@@ -99,6 +104,7 @@ func printInstructions(output io.Writer, local *cluster.Cluster, watchURL string
 	relays := strings.Join(edges[:min(3, len(edges))], ",")
 	fmt.Fprintf(output, "The cluster is up: %d processes. Ctrl-C stops it and deletes its data.\n\n", len(local.ListNodes()))
 	fmt.Fprintf(output, "Video plays now at\n  %s\n\n", watchURL)
+	fmt.Fprintf(output, "With a seek bar:\n  %s?rewind=%s\n\n", watchURL, replayToken)
 	fmt.Fprintf(output, "Publish:\n  %s publish %s --relay %s --token %s\n\n", program, stream, relays, token)
 	fmt.Fprintf(output, "Watch:\n  %s watch %s --relay %s\n\n", program, stream, relays)
 	fmt.Fprintf(output, "HLS, for real video:\n  %s%s\n\n", edges[0], hls.FormatEntryPath(stream))

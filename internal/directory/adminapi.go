@@ -105,11 +105,11 @@ func (s *server) newLeaderAdminHandler() *http.ServeMux {
 		"DELETE /v1/sales/{id}":                requireCheckpoint((*term).serveSaleRemoval),
 
 		"GET /v1/streams/{name}/recordings":           (*term).serveRecordings,
-		"POST /v1/streams/{name}/clips":               requireCheckpoint((*term).serveClipCreation),
-		"DELETE /v1/streams/{name}/clips/{clip}":      requireCheckpoint((*term).serveClipRelease),
-		"DELETE /v1/streams/{name}/shows/{show}":      requireStreamRecords(requireCheckpoint((*term).serveShowDeletion)),
-		"PUT /v1/streams/{name}/shows/{show}/keep":    requireCheckpoint(newShowHandler(state.KeepShow)),
-		"DELETE /v1/streams/{name}/shows/{show}/keep": requireCheckpoint(newShowHandler(state.ReleaseShow)),
+		"POST /v1/streams/{name}/clips":               requireSavedOrder((*term).serveClipCreation),
+		"DELETE /v1/streams/{name}/clips/{clip}":      requireSavedOrder((*term).serveClipRelease),
+		"DELETE /v1/streams/{name}/shows/{show}":      requireStreamRecords(requireSavedOrder((*term).serveShowDeletion)),
+		"PUT /v1/streams/{name}/shows/{show}/keep":    requireSavedOrder(newShowHandler(state.KeepShow)),
+		"DELETE /v1/streams/{name}/shows/{show}/keep": requireSavedOrder(newShowHandler(state.ReleaseShow)),
 	} {
 		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 			var reply any

@@ -24,6 +24,18 @@ const (
 	clipPollInterval = 100 * time.Millisecond
 )
 
+// requireSavedOrder is requireCheckpoint for a handler that may wait for the halls before it commits. Any order may be
+// repeated.
+func requireSavedOrder(handle adminHandler) adminHandler {
+	return requireAuthority(func(t *term, request *http.Request) (any, error) {
+		reply, err := handle(t, request)
+		if err != nil {
+			return nil, err
+		}
+		return reply, t.waitForCheckpoint(request.Context(), time.Now(), true, func() bool { return false })
+	})
+}
+
 // newCatalog returns a reader of the halls. It must not be used with server.mutex.
 func (t *term) newCatalog() *replay.Catalog {
 	t.mutex.Lock()
@@ -61,10 +73,10 @@ func (t *term) orderRecording(request *http.Request, action state.RecordingActio
 				return fmt.Errorf("%w: origin %s runs an earlier release", state.ErrConflict, node.ID)
 			}
 		}
-		if _, isOpen := t.state.Shows[order.Stream]; isOpen && t.state.Streams[order.Stream].Show == order.Show {
-			if action == state.DeleteShow || action == state.KeepShow {
-				return fmt.Errorf("%w: show %d of stream %q has not ended", state.ErrConflict, order.Show, order.Stream)
-			}
+		// A show is the stream's current one from its first grant, before an origin has reported its start.
+		needsEnd := action == state.DeleteShow || action == state.KeepShow
+		if needsEnd && t.state.GetGrantedShow(order.Stream) == order.Show {
+			return fmt.Errorf("%w: show %d of stream %q has not ended", state.ErrConflict, order.Show, order.Stream)
 		}
 		return nil
 	})
@@ -133,7 +145,6 @@ func (t *term) findShow(
 }
 
 func (t *term) serveShowDeletion(request *http.Request) (any, error) {
-	start := time.Now()
 	show, err := t.findShow(request, func(orders topology.RecordingOrders) []topology.Recording {
 		return orders.DeletedShows
 	})
@@ -143,7 +154,7 @@ func (t *term) serveShowDeletion(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return t.awaitDeletion(request.PathValue("name"), start)
+	return t.awaitDeletion(request.PathValue("name"), time.Now())
 }
 
 // newShowHandler returns the handler of state.KeepShow or state.ReleaseShow.

@@ -21,7 +21,7 @@ func makeOrders(orders topology.RecordingOrders) *topology.Checkpoint {
 }
 
 func TestClipIsRepairedBelowWhatHasExpired(t *testing.T) {
-	shard, records := newShard(t), slices.Concat(makeBroadcastRecords(1, 4), makeBroadcastRecords(2, 2))
+	shard, records := newShard(t), slices.Concat(makeBroadcastRecords(1, 12), makeBroadcastRecords(2, 2))
 	a := shard.startHall("a", writeLogFile(t, storetest.NewDisk(), records...), func(options *origin.Options) {
 		options.Store.RetainFor = time.Nanosecond
 	})
@@ -41,6 +41,11 @@ func TestClipIsRepairedBelowWhatHasExpired(t *testing.T) {
 	listing, err := a.dialHistory().ListBroadcasts(t.Context(), "shop", 0)
 	if err != nil || len(listing.Broadcasts) != 1 || len(listing.Broadcasts[0].Broadcast.Renditions) == 0 {
 		t.Errorf("the listing is %+v and %v, expected the clip's epoch with its description", listing, err)
+	}
+	date := makeSet("shop", 1, 2)[0].CaptureTime
+	found, err := a.dialHistory().FindDate(t.Context(), "shop", clip.First, segment.NewSequence(1, 11), date)
+	if err != nil || found.Sequence != clip.Last {
+		t.Errorf("the search by date found %+v and %v, expected %v", found, err, clip.Last)
 	}
 }
 

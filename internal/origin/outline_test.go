@@ -64,3 +64,18 @@ func TestStoredPagesListOnlyTheSegmentsThatTheyDescribe(t *testing.T) {
 		}
 	}
 }
+
+func TestListingLeavesOutTheEpochsThatAreNotNeeded(t *testing.T) {
+	var records []*store.Record
+	for epoch, show := range map[uint32]uint32{1: 1, 2: 2, 4: 2, 7: 5, 9: 5} {
+		records = append(records, history.EncodeDescription("shop", new(makeBroadcast(epoch)), show),
+			history.EncodeSegment("shop", makeSet("shop", epoch, 0)))
+	}
+	client := newShard(t).startHall("a", writeLogFile(t, storetest.NewDisk(), records...)).dialHistory()
+	for lowestEpoch, expectedCount := range map[uint32]int{0: 5, 2: 4, 8: 1, history.LatestShow: 3} {
+		listing, err := client.ListEpochs(t.Context(), "shop", lowestEpoch, 0)
+		if err != nil || len(listing.Broadcasts) != expectedCount {
+			t.Errorf("from epoch %d got %+v and %v, expected %d broadcasts", lowestEpoch, listing, err, expectedCount)
+		}
+	}
+}

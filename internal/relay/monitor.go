@@ -45,6 +45,8 @@ func (r *relay) registerMonitoring(registerer prometheus.Registerer) {
 			ConstLabels: prometheus.Labels{"reason": reason.String()},
 		}, func() float64 { return r.Admission.SumHolds(reason) })
 	}
+	addGauge("replay_players", "Admitted players of recordings.", nil,
+		func(topology.Report) float64 { return float64(r.replay.CountPlayers()) })
 	addGauge("limit_bytes_per_second", "Reserved egress up to which newcomers are admitted.", nil, func(report topology.Report) float64 { return report.Limit })
 	addGauge("reserve_used_bytes_per_second", "Egress of the viewers in the failover reserve.", nil, func(report topology.Report) float64 { return report.ReserveUsed })
 	addGauge("queued_bytes_per_second", "Egress that queued clients ask for.", nil, func(report topology.Report) float64 { return report.QueuedRate })

@@ -72,8 +72,10 @@ func TestClipIsMadeByCueAndDeletedWithItsShowAlone(t *testing.T) {
 		receipt, err := backend.PostCue(ctx, stream, []byte(`{"type":"sold"}`))
 		requireNoError(t, err)
 		repeatUntil(t, func() (bool, any) {
-			request := admin.ClipRequest{Show: receipt.Show, Cue: receipt.ID, BeforeSeconds: 1, AfterSeconds: 0.5}
-			clip, err = backend.CreateClip(ctx, stream, request)
+			request := admin.ClipRequest{Show: receipt.Show, Cue: receipt.ID, BeforeSeconds: 1, AfterSeconds: 2}
+			if clip, err = backend.CreateClip(ctx, stream, request); getAdminStatus(err) == http.StatusFailedDependency {
+				t.Fatalf("the wait for the clip's end has counted as a wait for the origins: %v", err)
+			}
 			return err == nil, err
 		})
 		token, err := c.GetKeys().SignClipToken(stream, clip.ID.String(), time.Now(), time.Hour)

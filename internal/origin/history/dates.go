@@ -194,7 +194,7 @@ func (s *session) findDate(request *datesRequest) (found DatedSegment, err error
 func (s *session) readFloorHeader(
 	stream store.StreamID, first, last segment.Sequence,
 ) (header *segment.Segment, hasDamage bool, err error) {
-	for ; ; hasDamage = true {
+	for {
 		if err := s.waitForPacer(operationSize); err != nil {
 			return nil, hasDamage, err
 		}
@@ -203,12 +203,18 @@ func (s *session) readFloorHeader(
 			return nil, hasDamage, err
 		}
 		entries, err := s.Store.List(store.Key{Stream: stream, Sequence: floor}.Range(), 1)
-		if err != nil || len(entries) == 0 || entries[0].State == store.Expired {
+		if err != nil || len(entries) == 0 {
 			return nil, hasDamage, err
+		} else if entries[0].State == store.Expired { // and so has all before it that no order keeps
+			last = segment.Sequence(s.Store.FindKeptFloor(store.Key{Stream: stream, Sequence: floor - 1}))
+			if last < first {
+				return nil, hasDamage, nil
+			}
+			continue
 		}
 		record, _, err := s.readRecord(entries[0], HeadersOnly)
 		if errors.Is(err, store.ErrDamaged) {
-			last = segment.Sequence(floor) - 1
+			last, hasDamage = segment.Sequence(floor)-1, true
 			continue
 		} else if err != nil {
 			return nil, hasDamage, err

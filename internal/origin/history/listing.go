@@ -19,13 +19,17 @@ func (s *session) listBroadcasts(request listRequest) (Listing, error) {
 			listing.ShardEpochs = append(listing.ShardEpochs, assignment.FirstEpoch)
 		}
 	}
-	stream := store.HashStream(request.Stream)
+	stream, lowestEpoch := store.HashStream(request.Stream), max(request.LowestEpoch, 1)
+	lowestShow := uint32(0) // with LatestShow, of the listed broadcasts
+	if request.LowestEpoch == LatestShow {
+		lowestEpoch, lowestShow = 1, LatestShow
+	}
 	for epoch := request.HighestEpoch; epoch > 0 && len(listing.Broadcasts) < MaxListedBroadcasts; epoch-- {
 		if err := s.Pacer.Wait(s.ctx, s.class, 3*operationSize); err != nil { // the index, the description and the first header
 			return listing, err
 		}
 		highest, found, err := s.Store.FindFloor(NewKey(stream, epoch, DescriptionIndex))
-		if epoch = segment.Sequence(highest).Epoch(); !found || epoch < max(request.LowestEpoch, 1) {
+		if epoch = segment.Sequence(highest).Epoch(); !found || epoch < lowestEpoch {
 			return listing, err
 		}
 		info, err := s.describeBroadcast(stream, epoch)
@@ -38,9 +42,13 @@ func (s *session) listBroadcasts(request listRequest) (Listing, error) {
 		}
 		info.HasTimeline = isFound && segment.Sequence(key.Sequence).Epoch() == epoch
 		s.Pacer.Charge(time.Now(), s.class, entrySize*info.SegmentCount)
-		if info.SegmentCount > 0 {
-			listing.Broadcasts = append(listing.Broadcasts, info)
+		if info.SegmentCount == 0 {
+			continue
 		}
+		if listing.Broadcasts = append(listing.Broadcasts, info); epoch < lowestShow && lowestShow != LatestShow {
+			break
+		}
+		lowestShow = min(lowestShow, info.Show)
 	}
 	return listing, nil
 }

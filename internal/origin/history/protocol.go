@@ -102,6 +102,9 @@ type BroadcastInfo struct {
 	HasTimeline bool `json:"timeline,omitempty"`
 }
 
+// LatestShow, as the lowest epoch of a listing, stands for the last stored epoch before the latest show.
+const LatestShow = math.MaxUint32
+
 // MaxListedBroadcasts bounds Listing.Broadcasts.
 const MaxListedBroadcasts = 100
 

@@ -113,7 +113,7 @@ func (s *session) handleRequest(frame wire.Frame) error {
 		if err != nil {
 			return err
 		} else if right.IsClip() {
-			request.LowestEpoch = max(request.LowestEpoch, right.Clip.First.Epoch())
+			request.LowestEpoch = right.Clip.First.Epoch()
 			request.HighestEpoch = min(request.HighestEpoch, right.Clip.Last.Epoch())
 		}
 		listing, err := s.listBroadcasts(request)

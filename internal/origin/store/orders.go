@@ -49,6 +49,16 @@ func (s *Store) IsKept(key Key) bool {
 	return deletions.orders.isKept(key) && !deletions.contains(key.getBroadcast())
 }
 
+// FindKeptFloor returns the highest sequence up to limit that the latest SetOrders names as kept, or 0.
+func (s *Store) FindKeptFloor(limit Key) (floor uint64) {
+	for _, keys := range s.files.getDeletions().orders[limit.Stream].Kept {
+		if keys.First <= limit.Sequence {
+			floor = max(floor, min(keys.Last, limit.Sequence))
+		}
+	}
+	return floor
+}
+
 // copyKeptSegments appends again the kept segments of file, and reports whether it had any. uncopied has the keys of
 // its other segments. With ErrBusy or ErrFull, the file must stay for now.
 func (s *Store) copyKeptSegments(file logFile) (uncopied []Key, hasCopied bool, err error) {

@@ -26,6 +26,9 @@ func (s *Server) ServePlayer(x *delivery.Exchange) bool {
 	return isMedia
 }
 
+// CountPlayers returns the number of admitted players.
+func (s *Server) CountPlayers() int { return s.players.countPlayers() }
+
 // getPlayer returns the player of the request's connection, which is new unless that has presented the same token.
 func (e *exchange) getPlayer() *player {
 	if e.player == nil {

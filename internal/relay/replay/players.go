@@ -21,9 +21,10 @@ const (
 	maxCredit = 30 * time.Second
 	// rateWeight is that of one segment in its player's rate.
 	rateWeight = 1.0 / 8
-	// A response is refused if it would wait for over maxTurnDelay. Unused time counts for up to maxBurstTime.
+	// A response is refused if it would wait for over maxTurnDelay. Unused time counts for up to maxBurstTime: a busy
+	// link is free for replay only between its passes of live segments.
 	maxTurnDelay = 2 * time.Second
-	maxBurstTime = 100 * time.Millisecond
+	maxBurstTime = time.Second
 	// initialResponseSize is about a segment of 2 Mbit/s.
 	initialResponseSize = 256 << 10
 	// Players are removed once they have exceeded the limit for evictionDelay. Their buffers bridge a shorter time.

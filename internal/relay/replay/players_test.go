@@ -85,7 +85,7 @@ func TestConnectionOfAProxyCountsAsItsPlayers(t *testing.T) {
 		if table.play(t, 1, 1) != 0 {
 			t.Error("a newcomer is admitted beside a connection that takes the whole limit")
 		}
-		if proxy.Wait(); time.Since(start) < 89*time.Second {
+		if proxy.Wait(); time.Since(start) < 88*time.Second {
 			t.Errorf("9000 segments took %v, expected 90 s at the limit", time.Since(start))
 		}
 		time.Sleep(10 * time.Minute)

@@ -135,7 +135,10 @@ func identifyShows(broadcasts []history.BroadcastInfo) {
 // listShow returns the epochs of the show with id, or of the latest if id is 0, oldest first.
 func (e *exchange) listShow(id uint32) (show []history.BroadcastInfo, err error) {
 	var listed []history.BroadcastInfo     // newest first
-	e.archive.lowestEpoch = max(id, 1) - 1 // identifyShows needs the end of the previous show
+	e.archive.lowestEpoch = history.LatestShow
+	if id != 0 {
+		e.archive.lowestEpoch = id - 1 // identifyShows needs the end of the previous show
+	}
 	for highestEpoch, checkedCount := uint32(0), 0; ; {
 		broadcasts, err := e.archive.listBroadcasts(e.Context(), highestEpoch)
 		if err != nil {
