@@ -73,6 +73,11 @@ func (t *term) orderRecording(request *http.Request, action state.RecordingActio
 				return fmt.Errorf("%w: origin %s runs an earlier release", state.ErrConflict, node.ID)
 			}
 		}
+		isNamed := func(clip topology.Recording) bool { return clip.Span == order.Span }
+		clips := t.state.Deletions[order.Stream].GetOrders().Clips
+		if action == state.ReleaseClip && !slices.ContainsFunc(clips, isNamed) {
+			return fmt.Errorf("%w: stream %q keeps no clip %v", state.ErrNotFound, order.Stream, order.Span)
+		}
 		// A show is the stream's current one from its first grant, before an origin has reported its start.
 		needsEnd := action == state.DeleteShow || action == state.KeepShow
 		if needsEnd && t.state.GetGrantedShow(order.Stream) == order.Show {

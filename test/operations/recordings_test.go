@@ -16,6 +16,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/lab/cluster"
 	"github.com/vokalo-live/vokalo/internal/lab/scenario"
 	"github.com/vokalo-live/vokalo/internal/relay/replay"
+	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/test/internal/harness"
 )
 
@@ -73,7 +74,8 @@ func TestClipIsMadeByCueAndDeletedWithItsShowAlone(t *testing.T) {
 		requireNoError(t, err)
 		repeatUntil(t, func() (bool, any) {
 			request := admin.ClipRequest{Show: receipt.Show, Cue: receipt.ID, BeforeSeconds: 1, AfterSeconds: 2}
-			if clip, err = backend.CreateClip(ctx, stream, request); getAdminStatus(err) == http.StatusFailedDependency {
+			if clip, err = backend.CreateClip(ctx, stream,
+				request); getAdminStatus(err) == http.StatusFailedDependency {
 				t.Fatalf("the wait for the clip's end has counted as a wait for the origins: %v", err)
 			}
 			return err == nil, err
@@ -113,9 +115,11 @@ func TestClipIsMadeByCueAndDeletedWithItsShowAlone(t *testing.T) {
 		outside)
 	_, sellerErr := backend.DeleteShow(ctx, stream, first.Show)
 	_, openErr := c.Admin.DeleteShow(ctx, stream, second.Show)
-	statuses := []int{getAdminStatus(outsideErr), getAdminStatus(otherErr), getAdminStatus(sellerErr),
+	_, unknownErr := backend.ReleaseClip(ctx, stream, segment.NewEpochSpan(9999, 9999))
+	statuses := []int{getAdminStatus(unknownErr),
+		getAdminStatus(outsideErr), getAdminStatus(otherErr), getAdminStatus(sellerErr),
 		getAdminStatus(openErr)}
-	if expected := []int{404, 401, 401, 409}; !slices.Equal(statuses, expected) {
+	if expected := []int{404, 404, 401, 401, 409}; !slices.Equal(statuses, expected) {
 		t.Errorf("the wrong requests got %v, expected %v", statuses, expected)
 	}
 	endShow(stop, second.Show)

@@ -106,12 +106,16 @@ func (a *archive) readBatch(ctx context.Context, first, last segment.Sequence, r
 	if len(a.shards) == 0 {
 		return nil, errNoHall
 	}
-	failure, shard := errNoHall, a.findShard(first.Epoch())
-	for _, h := range slices.Clone(shard.halls) {
-		results, err := h.readSegments(ctx, a.stream, first, last, renditions)
+	failure, hedgeDelay := errNoHall, payloadHedgeDelay
+	if renditions == history.HeadersOnly {
+		hedgeDelay = indexHedgeDelay
+	}
+	read := func(ctx context.Context, h hall) ([]history.Result, error) {
+		return h.readSegments(ctx, a.stream, first, last, renditions)
+	}
+	for results, err := range askHalls(ctx, a.findShard(first.Epoch()), hedgeDelay, read) {
 		if err != nil {
 			failure = err
-			shard.demoteHall(h)
 			continue
 		}
 		for _, result := range results {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net/url"
-	"slices"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/origin/history"
@@ -92,12 +91,13 @@ func (a *archive) findDate(
 ) (found history.DatedSegment, err error) {
 	epoch := info.Broadcast.Epoch
 	first, last := segment.NewSequence(epoch, info.FirstIndex), segment.NewSequence(epoch, info.LastIndex)
-	shard, failure, answerCount := a.findShard(epoch), errNoHall, 0
-	for _, h := range slices.Clone(shard.halls) {
-		answer, err := h.findDate(ctx, a.stream, first, last, date)
+	failure, answerCount := errNoHall, 0
+	find := func(ctx context.Context, h hall) (history.DatedSegment, error) {
+		return h.findDate(ctx, a.stream, first, last, date)
+	}
+	for answer, err := range askHalls(ctx, a.findShard(epoch), indexHedgeDelay, find) {
 		if err != nil {
 			failure = err
-			shard.demoteHall(h)
 			continue
 		}
 		if answer.Sequence > found.Sequence {

@@ -47,12 +47,13 @@ func (a *archive) readPages(ctx context.Context, r selection) []history.Outline 
 	if !a.timelineEpochs[r.first.Epoch()] || len(a.shards) == 0 {
 		return nil
 	}
-	shard := a.findShard(r.first.Epoch())
-	for _, h := range slices.Clone(shard.halls) {
-		if outlines, err := h.listOutlines(ctx, a.stream, r.first, r.last); err == nil {
+	list := func(ctx context.Context, h hall) ([]history.Outline, error) {
+		return h.listOutlines(ctx, a.stream, r.first, r.last)
+	}
+	for outlines, err := range askHalls(ctx, a.findShard(r.first.Epoch()), indexHedgeDelay, list) {
+		if err == nil {
 			return outlines
 		}
-		shard.demoteHall(h)
 	}
 	return nil // the read of the headers gives the cause
 }
@@ -83,11 +84,11 @@ func (a *archive) readTimeline(ctx context.Context, r selection) (entries timeli
 	if !a.timelineEpochs[r.first.Epoch()] {
 		return nil, nil
 	}
-	shard := a.findShard(r.first.Epoch())
-	for _, h := range slices.Clone(shard.halls) {
-		if entries, err = h.listTimeline(ctx, a.stream, r.first, r.last); err != nil {
-			shard.demoteHall(h)
-		} else if len(entries) > 0 {
+	list := func(ctx context.Context, h hall) ([]timeline.Entry, error) {
+		return h.listTimeline(ctx, a.stream, r.first, r.last)
+	}
+	for entries, err = range askHalls(ctx, a.findShard(r.first.Epoch()), indexHedgeDelay, list) {
+		if err == nil && len(entries) > 0 {
 			break
 		}
 	}

@@ -274,3 +274,38 @@ func TestChildrenShareTheirParentsReadsAndLearnOfADeletion(t *testing.T) {
 	source.isDeleted.Store(true)
 	edges[0].fetch(t, "/1/0/0.m4s", http.StatusNotFound)
 }
+
+// frozenHall answers nothing.
+type frozenHall struct{ hall }
+
+func (*frozenHall) listBroadcasts(ctx context.Context, _ string, _, _ uint32) (history.Listing, error) {
+	<-ctx.Done()
+	return history.Listing{}, ctx.Err()
+}
+
+func (*frozenHall) listOutlines(ctx context.Context, _ string, _, _ segment.Sequence) ([]history.Outline, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func (*frozenHall) readSegments(
+	ctx context.Context, _ string, _, _ segment.Sequence, _ history.Renditions,
+) ([]history.Result, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestFrozenHallDelaysARequestOnlyUntilTheOtherIsAsked(t *testing.T) {
+	source := newPagedHall(t, 10)
+	synctest.Test(t, func(t *testing.T) {
+		server := newTestServer(t, 1e9, &frozenHall{}, source)
+		defer time.Sleep(time.Hour) // until the server's timers have run
+		for _, path := range []string{"/show-1/" + EventName, "/1/0/3.m4s", "/show-1/" + EventName} {
+			source.change(func() { source.count++ })
+			start := time.Now()
+			if server.fetchShared(t, server.token, path, http.StatusOK); time.Since(start) > 2*time.Second {
+				t.Errorf("%s took %v", path, time.Since(start))
+			}
+		}
+	})
+}

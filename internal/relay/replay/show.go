@@ -134,7 +134,7 @@ func identifyShows(broadcasts []history.BroadcastInfo) {
 
 // listShow returns the epochs of the show with id, or of the latest if id is 0, oldest first.
 func (e *exchange) listShow(id uint32) (show []history.BroadcastInfo, err error) {
-	var listed []history.BroadcastInfo     // newest first
+	var listed []history.BroadcastInfo // newest first
 	e.archive.lowestEpoch = history.LatestShow
 	if id != 0 {
 		e.archive.lowestEpoch = id - 1 // identifyShows needs the end of the previous show
