@@ -15,6 +15,9 @@ import (
 type publisherObserver struct{ *Publisher }
 
 func (p publisherObserver) queueEvent(event PublisherEvent) {
+	if event.Kind == PublisherConnected || event.Kind == PublisherLadderChanged {
+		event.LastEpoch = p.machine.GetLastEpoch()
+	}
 	if p.options.OnEvent != nil {
 		p.effects = append(p.effects, func() { p.options.OnEvent(event) })
 	}

@@ -163,6 +163,7 @@ type PublisherEvent struct {
 	Err           error
 	Renditions    []Rendition
 	Bitrate       uint64 // in bit/s
+	LastEpoch     uint32 // with PublisherConnected and PublisherLadderChanged: see PublisherStatus
 	Warning       string // with PublisherConnected: a message for the seller, such as that the bitrates displace viewers
 }
 

@@ -212,7 +212,10 @@ func (t *term) handleTokenCheck(_ context.Context, _ auth.Identity, request *pro
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return protocol.TokenReply{IsValid: true, IsRevoked: t.state.Streams[request.Stream].IsRevoked(right.IssuedAt.Unix())}, nil
+	return protocol.TokenReply{
+		IsValid: true, IsRevoked: t.state.Streams[request.Stream].IsRevoked(right.IssuedAt.Unix()),
+		OnAirEpoch: t.tracker.GetStreamTotals().Get(request.Stream).GetEpoch(),
+	}, nil
 }
 
 // findIssueTime returns the issue time of the request's publish token, which it verifies. A relay with the shared

@@ -22,7 +22,8 @@ const maxListedIngestRelays = 8
 func (r *relay) serveWHIP(ctx context.Context, settings config.Relay, mux *http.ServeMux) (err error) {
 	r.whip = &whip.Server{
 		Publish: r.encoders.HandleWHIP, ListRelays: r.listIngestRelays, IsDraining: r.isDraining,
-		CountViewers: func(stream string) int { return r.directory.GetAudiences()[stream] },
+		CheckReconnection: r.directory.CheckReconnection,
+		CountViewers:      func(stream string) int { return r.directory.GetAudiences()[stream] },
 	}
 	r.whip.AddRoutes(ctx, mux)
 	if settings.WHIPListen == "" {

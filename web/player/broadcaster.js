@@ -68,6 +68,8 @@ export class Broadcaster extends EventTarget {
   #current;
   /** @type {WhipSession | undefined} sends beside #current until it is on air */
   #successor;
+  /** @type {WhipSession | undefined} the latest that a relay has accepted, so no epoch of this page is above its own */
+  #latest;
   #isOpening = false;
   #failedRoundCount = 0;
   #hasBeenLive = false;
@@ -226,7 +228,7 @@ export class Broadcaster extends EventTarget {
     const session = new WhipSession(relay, token);
     try {
       const target = `/v1/streams/${encodeURIComponent(stream)}/whip${opus ? "?audio=opus" : ""}`;
-      await session.open(target, this.#tracks, listEncodings(bitrate, simulcast));
+      await session.open(target, this.#tracks, listEncodings(bitrate, simulcast), this.#latest?.lastEpoch ?? 0);
       await Promise.all(this.#tracks.map((track) => session.replaceTrack(track))); // one may have changed meanwhile
     } catch (error) {
       session.close();
@@ -242,7 +244,7 @@ export class Broadcaster extends EventTarget {
     if (this.#current) {
       this.#current.hasSuccessor = true;
     }
-    this.#successor = session;
+    this.#successor = this.#latest = session;
     this.#failedRoundCount = 0;
     this.#followStatus(session);
     return true;

@@ -52,6 +52,8 @@ export class WhipSession {
   otherRelays = [];
   /** Whether a later session of the same page may have taken over from this one. */
   hasSuccessor = false;
+  /** The last epoch of its grant, or 0 until its status has said that it is on air. */
+  lastEpoch = 0;
 
   #connection = new RTCPeerConnection({ bundlePolicy: "max-bundle" });
   #headers;
@@ -74,8 +76,9 @@ export class WhipSession {
    * @param {string} target the path and query of the endpoint
    * @param {MediaStreamTrack[]} tracks
    * @param {RTCRtpEncodingParameters[]} videoEncodings
+   * @param {number} previousEpoch lastEpoch of the page's previous session, or 0
    */
-  async open(target, tracks, videoEncodings) {
+  async open(target, tracks, videoEncodings, previousEpoch) {
     const connection = this.#connection;
     const streams = [new MediaStream(tracks)];
     for (const track of tracks) {
@@ -87,7 +90,7 @@ export class WhipSession {
     await this.#setDegradationPreference("maintain-resolution");
     const response = await fetch(this.relay + target, {
       method: "POST",
-      headers: { ...this.#headers, "Content-Type": "application/sdp" },
+      headers: { ...this.#headers, "Content-Type": "application/sdp", "Vokalo-Previous-Epoch": String(previousEpoch) },
       body: addAudioRetransmission(connection.localDescription?.sdp ?? ""),
       signal: AbortSignal.timeout(OFFER_TIMEOUT_MS),
     });
@@ -127,7 +130,9 @@ export class WhipSession {
     try {
       const response = await fetch(this.#url, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
       await this.#checkResponse(response);
-      this.status = await response.json();
+      const status = await response.json();
+      this.status = status;
+      this.lastEpoch = status.last_epoch ?? this.lastEpoch;
     } catch (error) {
       if (error instanceof RefusalError && error.code === "not_found") {
         this.status = { state: "ended" };

@@ -13,6 +13,7 @@ function startWorld(t) {
   t.mock.method(performance, "now", () => Date.now());
   t.mock.method(AbortSignal, "timeout", () => undefined);
   const world = { requests: [], sessions: [], deadRelays: new Set(), refusals: new Map(), states: [] };
+  world.previousEpochs = [];
 
   globalThis.MediaStream = class {};
   globalThis.RTCPeerConnection = class {
@@ -34,7 +35,7 @@ function startWorld(t) {
     }
   };
 
-  t.mock.method(globalThis, "fetch", async (url, { method = "GET" }) => {
+  t.mock.method(globalThis, "fetch", async (url, { method = "GET", headers: sentHeaders }) => {
     const { origin: relay, pathname } = new URL(url);
     if (method !== "GET") {
       world.requests.push(`${method} ${relay}`);
@@ -47,6 +48,7 @@ function startWorld(t) {
     if (method === "POST" && world.refusals.has(relay)) {
       return respond({ code: world.refusals.get(relay) }, false);
     } else if (method === "POST") {
+      world.previousEpochs.push(sentHeaders["Vokalo-Previous-Epoch"]);
       headers.set("Location", `/${world.sessions.length}`);
       world.sessions.push({ relay, status: { state: "connecting" } });
       return respond(ANSWER);
@@ -76,7 +78,7 @@ function startWorld(t) {
   world.goLive = async () => {
     const broadcaster = world.start();
     await world.advance(1);
-    world.sessions[0].status = { state: "live" };
+    world.sessions[0].status = { state: "live", last_epoch: 256 };
     await world.advance(3);
     world.requests.length = 0;
     return broadcaster;
@@ -129,6 +131,16 @@ test("a dead relay is replaced by one that it has named", async (t) => {
   world.deadRelays.add(FIRST);
   await world.advance(3);
   assert.equal(broadcaster.relay, SECOND);
+});
+
+test("an offer names the previous session's epochs only if no later session may be on air", async (t) => {
+  const world = startWorld(t);
+  await world.goLive();
+  world.deadRelays.add(FIRST);
+  await world.advance(5);
+  world.deadRelays = new Set([SECOND]);
+  await world.advance(5);
+  assert.deepEqual(world.previousEpochs, ["0", "256", "0"]);
 });
 
 test("a relay without WHIP refers the seller to another", async (t) => {

@@ -70,12 +70,15 @@ type Status struct {
 	UplinkBitrate uint64
 }
 
+// GetLastEpoch returns Status.LastEpoch.
+func (s *Show) GetLastEpoch() uint32 { return max(s.current.lastEpoch, s.GetEpoch()) }
+
 // GetStatus returns the show's status at now.
 func (s *Show) GetStatus(now time.Duration) Status {
 	status := Status{
 		Epoch: s.GetEpoch(), FirstNumber: s.GetFirstNumber(), FirstDiscontinuity: s.GetFirstDiscontinuity(),
 		IsAdmitted: s.current.isAccepted(), Ladder: s.getLadderState(), CanSwitch: s.canSwitch(now),
-		IsStoring: s.isStoring, LastEpoch: max(s.current.lastEpoch, s.GetEpoch()), UplinkBitrate: s.GetUplinkBitrate(),
+		IsStoring: s.isStoring, LastEpoch: s.GetLastEpoch(), UplinkBitrate: s.GetUplinkBitrate(),
 	}
 	if s.refusal != nil {
 		status.Err = s.refusal

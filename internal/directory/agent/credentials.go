@@ -115,6 +115,19 @@ func (a *Agent) AuthorizeEncoder(ctx context.Context, stream, token string) *wir
 	return nil
 }
 
+// CheckReconnection returns a refusal if an operator has ended the grant up to lastEpoch, or if another broadcaster has
+// followed it and is on air. Only the directory knows the latter, so without its answer that is not refused.
+func (a *Agent) CheckReconnection(ctx context.Context, stream, token string, lastEpoch uint32) *wire.Refusal {
+	if view := a.GetView(); view != nil && view.Terminated[stream] >= lastEpoch {
+		return &wire.Refusal{Code: wire.CodeEnded, Message: "an operator ended the broadcast"}
+	}
+	reply, err := a.requestTokenCheck(ctx, protocol.OpenRequest{Stream: stream, Token: token})
+	if err == nil && reply.OnAirEpoch > lastEpoch {
+		return &wire.Refusal{Code: wire.CodeSuperseded, Message: "a newer broadcast took over the stream"}
+	}
+	return nil
+}
+
 func (a *Agent) requestTokenCheck(ctx context.Context, request protocol.OpenRequest) (protocol.TokenReply, error) {
 	var reply protocol.TokenReply
 	ctx, cancel := context.WithTimeout(ctx, tokenCheckTimeout)

@@ -177,6 +177,8 @@ type TokenReply struct {
 	Refusal string `json:"refusal,omitempty"`
 	// IsRevoked says that a valid token would get no grant.
 	IsRevoked bool `json:"revoked,omitempty"`
+	// OnAirEpoch, for a valid token, is the stream's highest epoch that an origin has open, or 0.
+	OnAirEpoch uint32 `json:"on_air_epoch,omitempty"`
 }
 
 // EnrollRequest exchanges a cloud instance's launch token for a certificate of PublicKey, an Ed25519 key.

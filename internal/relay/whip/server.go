@@ -3,6 +3,7 @@
 package whip
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -11,6 +12,7 @@ import (
 	"io"
 	"mime"
 	"net/http"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -27,6 +29,8 @@ const (
 	fragmentType = "application/trickle-ice-sdpfrag"
 	// RelaysHeader lists the base URLs of other relays that may take a seller, separated by commas.
 	RelaysHeader = "Vokalo-Ingest-Relays"
+	// previousEpochHeader, in an offer that a sender makes by itself, is Status.LastEpoch of its previous session.
+	previousEpochHeader = "Vokalo-Previous-Epoch"
 
 	// maxBodySize is five times a browser's offer with all of its codecs and candidates.
 	maxBodySize = 64 << 10
@@ -51,6 +55,8 @@ type Server struct {
 	Listener *webrtcinput.Listener
 	// Publish returns when the request's source has ended, or with a *wire.Refusal.
 	Publish func(context.Context, Request) error
+	// CheckReconnection refuses an authorized sender whose previous session was ended or taken over.
+	CheckReconnection func(ctx context.Context, stream, token string, lastEpoch uint32) *wire.Refusal
 	// ListRelays returns the value of RelaysHeader.
 	ListRelays func() []string
 	// IsDraining reports whether senders should move to another relay.
@@ -102,10 +108,20 @@ func (s *Server) serveOffer(ctx context.Context, w http.ResponseWriter, request 
 	if !isRead {
 		return
 	}
+	previousEpoch, err := strconv.ParseUint(cmp.Or(request.Header.Get(previousEpochHeader), "0"), 10, 32)
+	if err != nil {
+		writeProblem(w, http.StatusBadRequest, previousEpochHeader+" is not an epoch")
+		return
+	}
 	token := auth.GetRequestToken(request)
 	opened := &session{
 		server: s, id: rand.Text(), stream: request.PathValue("stream"), offer: offer,
 		tokenBitrate: auth.PeekPublishRight(token).Bitrate, answered: make(chan struct{}),
+	}
+	if previousEpoch != 0 {
+		opened.checkReconnection = func() *wire.Refusal {
+			return s.CheckReconnection(ctx, opened.stream, token, uint32(previousEpoch))
+		}
 	}
 	opened.finishAnswer = sync.OnceFunc(func() { close(opened.answered) })
 	go opened.run(ctx, Request{Stream: opened.stream, Token: token, RawQuery: request.URL.RawQuery})

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -69,6 +70,9 @@ func startServer(t *testing.T) *testServer {
 	mux := http.NewServeMux()
 	(&Server{
 		Listener: listener, Publish: s.publish, ListRelays: func() []string { return []string{"http://a", "http://b"} },
+		CheckReconnection: func(_ context.Context, _, _ string, lastEpoch uint32) *wire.Refusal {
+			return &wire.Refusal{Code: wire.CodeEnded, Message: fmt.Sprint("ended ", lastEpoch)}
+		},
 		IsDraining: func() bool { return true }, CountViewers: func(string) int { return 7 },
 	}).AddRoutes(t.Context(), mux)
 	server := httptest.NewServer(mux)
@@ -258,6 +262,8 @@ func TestRefusals(t *testing.T) {
 		expectedText        string
 	}{
 		"token":          {offer, "Authorization", "Bearer wrong", 401, "unauthorized"},
+		"ended":          {offer, previousEpochHeader, "256", 410, "ended 256"},
+		"previous epoch": {offer, previousEpochHeader, "-1", 400, previousEpochHeader},
 		"content type":   {offer, "Content-Type", "text/plain", 415, "application/sdp"},
 		"size":           {body: offer + strings.Repeat("a=x\r\n", maxBodySize/5), expectedStatus: 413, expectedText: "KiB"},
 		"empty":          {expectedStatus: 400, expectedText: "malformed SDP"},

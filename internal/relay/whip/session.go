@@ -40,7 +40,9 @@ type Status struct {
 	// Refusal says what a queued session waits for, and why one has ended unless its sender ended it.
 	Refusal *wire.Refusal `json:"refusal,omitempty"`
 	// Warning is for the seller of a live session, such as that its bitrates displace viewers.
-	Warning     string `json:"warning,omitempty"`
+	Warning string `json:"warning,omitempty"`
+	// LastEpoch ends the grant of a session that has been on air.
+	LastEpoch   uint32 `json:"last_epoch,omitempty"`
 	IsDraining  bool   `json:"draining"`
 	ViewerCount int    `json:"viewer_count"`
 }
@@ -51,6 +53,8 @@ type session struct {
 	id, stream   string
 	offer        string
 	tokenBitrate uint64
+	// checkReconnection is nil unless the offer names a previous session.
+	checkReconnection func() *wire.Refusal
 
 	// answered is closed by finishAnswer, once either offerErr or the fields after it are set.
 	answered      chan struct{}
@@ -108,6 +112,11 @@ func (s *session) negotiate() error {
 	if err := s.server.sessions.add(s); err != nil {
 		return err
 	}
+	if s.checkReconnection != nil {
+		if refusal := s.checkReconnection(); refusal != nil {
+			return refusal
+		}
+	}
 	var maxVideoBitrate uint64
 	if s.tokenBitrate > 0 {
 		maxVideoBitrate = uint64(max(videoBitrateShare*float64(s.tokenBitrate)-audioBitrate, minVideoBitrate))
@@ -123,7 +132,7 @@ func (s *session) negotiate() error {
 func (s *session) handleEvent(event client.PublisherEvent) {
 	switch event.Kind {
 	case client.PublisherConnected, client.PublisherLadderChanged:
-		s.setStatus(Status{State: stateLive, Warning: event.Warning})
+		s.setStatus(Status{State: stateLive, Warning: event.Warning, LastEpoch: event.LastEpoch})
 	case client.PublisherQueued:
 		refusal := wire.Refusal{Code: wire.CodeQueued}
 		if cause, isRefusal := errors.AsType[*wire.Refusal](event.Err); isRefusal {
@@ -141,6 +150,7 @@ func (s *session) setStatus(status Status) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.status.State != stateEnded {
+		status.LastEpoch = max(status.LastEpoch, s.status.LastEpoch)
 		s.status = status
 	}
 }
