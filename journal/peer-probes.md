@@ -27,7 +27,7 @@ The deterministic simulator, with the 16 relays of `displaced_test.go`. Seeds 1 
 | A region is killed, 850 viewers, who fit | 128 and 29 lowered | 0 and 0, and no miss |
 | The same with 920 | 139 and 130 | 54 and 0, and no miss |
 
-With real processes on 8 cores, `cloud-reclaim` failed with the first version (3 lowered, no miss), and passed after the fix for small streams below. One run each, seed 511.
+With real processes on 8 cores, `cloud-reclaim` failed with the first version (3 lowered, no miss), and passed after the fix for small streams below. One run each, seed 511. `region-loss` passed in its one run, with seed 502.
 
 ## Misses and drops by the share of edges lost
 
@@ -59,6 +59,9 @@ Edges that hold their moves until the displaced have left the site's link passed
 - That `TestLossThatFillsTheSiteLinkDisturbsNobodyElse` was fixed because it passed. It passes on 3 of 6 seeds, and is an expected failure again.
 
 ## Left
+
+A relay that answers no probe may still serve its viewers. With one region's edges cut from the other edges only, and 30% of its viewers offline for 2 s, 7 were lowered with real processes.
+A stall of 0.5 s in the region of one paused edge lowered 5 and 6 of that edge's viewers in the simulator. A longer timeout would spend the displaced viewers' deadline.
 
 An HLS player that has lost only the cloud relay of its segments keeps its rendition: its new holder cannot know that relay. Tickets name a relay by 12 bits, so in a fleet of 1,600 a viewer that leaves a healthy relay
 during a large loss is lowered if a failed one shares its tag.

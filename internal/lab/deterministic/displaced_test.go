@@ -187,3 +187,13 @@ func TestViewersOfOneRegionThatLoseTheirOwnNetworkAreNotLowered(t *testing.T) {
 		t.Errorf("%d viewers were lowered, expected none", count)
 	}
 }
+
+// The other edges' probes of those relays get no answer, as after their loss.
+func TestViewersOfRelaysThatOnlyOtherEdgesCannotReachAreNotLowered(t *testing.T) {
+	const faults = `action: partition, from: [edge], for_s: 10, target: {tier: edge, region: r02}},
+  {at_s: 26, action: partition, from: [all], for_s: 2, target: {tier: viewer, region: r02, select: random, share: 0.3}`
+	text := fmt.Sprintf(lossFormat, fourRegions, 1, "accept_lower_share: 1", faults)
+	if count := runLossScenario(t, topology.ReserveRelay, text).Report.Violations["forced_downgrade"]; count > 0 {
+		t.Skipf("expected failure: %d viewers were lowered", count)
+	}
+}
