@@ -149,10 +149,13 @@ func runBenchmark(ctx context.Context, o options) error {
 	for _, p := range pages[1:] {
 		p.close()
 	}
-	faulty, err := measureFaults(ctx, local, pages[0])
-	if err == nil {
-		err = measureSwipes(ctx, pages[0])
+	if err := measureSwipes(ctx, pages[0]); err != nil {
+		return err
 	}
+	if _, err := measurePages(ctx, pages[:1], warmUpTime, nil); err != nil {
+		return err
+	}
+	faulty, err := measureFaults(ctx, local, pages[0])
 	if err == nil {
 		fmt.Printf("realtime_stalls=%d smooth_stalls=%d\n", idle[1].StallCount, idle[0].StallCount+faulty.StallCount)
 		fmt.Printf("realtime_p50_s=%.3f smooth_p50_s=%.3f\n", getQuantile(idle[1].Delays, 0.5), getQuantile(faulty.Delays, 0.5))

@@ -183,7 +183,8 @@ func (x *Exchange) setHead(head *Response) {
 	} else {
 		c.addCredit(responseCredit, 0)
 	}
-	isSharedWithOthers := c.IsMultiplexed && (len(c.exchanges) > 1 || c.isKept || head.isOpenEnded)
+	// A browser that has watched a stream here is likely to swipe back.
+	isSharedWithOthers := c.IsMultiplexed && (len(c.exchanges) > 1 || c.isKept || c.hasStream || head.isOpenEnded)
 	c.isLast = c.isLast || (isLast && !isSharedWithOthers)
 }
 
