@@ -38,6 +38,11 @@ Each row adds to the one above. Targets such as `most_subscribers` differ betwee
 **What is left** is a lack of capacity. When nine or ten edges fail within 7 s, every reserve and margin is full. Viewers that accept no lower rendition then search in vain, and return to the edge that paused,
 or crowd onto the one penalized edge that is running. A third stall on their path, of a parent or of the sale's gateway, then costs a segment. All traced misses fell between 44 and 53 s.
 
+A stall of the sale's gateway adds to that. It makes every segment of the next seconds late at an edge that is 96% full, which recovers about 30 ms a second.
+
+Prompt heartbeats at first had a cost. When both origins paused for 1.3 s and all six edges for 0.7 s within that, 509 and 589 of 600 viewers reconnected, and missed 124 and 41 segments (deterministic).
+The client now reads the silent connection on while it resumes, as after any other silence: 40 and 48 reconnect, and none misses a segment.
+
 ## Not taken
 
 | Option | Why not |
@@ -68,4 +73,4 @@ Not built. Deterministic, 15 edges and 4,000 viewers of one seller, pauses of 1.
 | The gateway, and an edge 1.5 s later | 0 | 1.50 to 1.51 |
 
 A second gateway would save the 0.65 s of a failover. It would double the seller's uplink, which is what a phone lacks, and the halls' ingress for that stream.
-The 0.65 s matter only when two further nodes stall in the same seconds, as in the harsh copy's seeds 13 and 14. Instead, a hot stream's seller leaves a gateway that has had any fault in the last minute.
+The 0.65 s matter only when an edge stalls in the next seconds and every reserve is full, as in seed 1 and in the harsh copy's seeds 13 and 14. That is the case for building it. Instead, a hot stream's seller leaves a gateway that has had any fault in the last minute.

@@ -55,5 +55,8 @@ func TestPromptHeartbeatShortensOnlyTheNextSilence(t *testing.T) {
 	}
 	h.send("http://a", prompt)
 	h.advanceBy(timing.PartSilenceTimeout)
-	h.expectOpen("http://f")
+	h.expectOpen("http://a", "http://f")
+	// Every relay of a host can stall for that long, and the old one then delivers before any other accepts.
+	h.send("http://a", encodeSegment(9, 100))
+	h.expectOpen("http://a")
 }

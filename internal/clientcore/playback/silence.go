@@ -20,7 +20,7 @@ type silentConnection struct {
 
 // handleSilence starts the resume of the accepted connection.
 func (m *Machine) handleSilence(now time.Duration) {
-	isRelayHealthy := m.failureCount == 0 && !m.isCatchingUp && !m.isPrompt && m.declineCount == 0
+	isRelayHealthy := m.failureCount == 0 && !m.isCatchingUp && m.declineCount == 0
 	if !isRelayHealthy || now < m.silent.mayRecoverAt {
 		m.disconnect(now, ErrSilence)
 		return
