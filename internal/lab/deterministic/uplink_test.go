@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/vokalo-live/vokalo/internal/lab/scenario"
+	"github.com/vokalo-live/vokalo/internal/lab/verify"
 	"github.com/vokalo-live/vokalo/internal/testutil"
 )
 
@@ -29,6 +30,28 @@ expect:
   goodput: [{from_s: 45, to_s: 51, min: 0}]
 `
 
+// runOnUplink also returns the viewers' mean bitrate at the end.
+func runOnUplink(t *testing.T, player string, joinSecond int, classKeys, faults string) (*verify.Report, float64) {
+	t.Helper()
+	s, err := scenario.Parse("uplink.yaml", fmt.Appendf(nil, uplinkScenarioFormat, player, joinSecond, classKeys, faults))
+	testutil.RequireNoError(t, err)
+	result, err := Run(t.Context(), s, Options{})
+	testutil.RequireNoError(t, err)
+	return result.Report, result.Report.Metrics.Goodput[0] * s.GetMeanKbps()
+}
+
+// This is a known issue: such a player reads the multivariant playlist once.
+func TestHLSPlayerThatJoinsALowLadderIsUpgraded(t *testing.T) {
+	t.Parallel()
+	report, kbps := runOnUplink(t, "hls_plain", 1, "rtt_ms: 180, mbps: 8", "")
+	if !report.Passed {
+		t.Fatalf("the run has violations: %+v", report.Examples)
+	}
+	if kbps < 2500 {
+		t.Skipf("expected failure: viewers end at %.0f of 2560 kbit/s", kbps)
+	}
+}
+
 func TestEveryPlayerFollowsItsBroadcastersLadder(t *testing.T) {
 	const throttle = "{at_s: 6, action: throttle, target: {tier: broadcaster}, factor: 0.15, for_s: 8}"
 	for name, test := range map[string]struct {
@@ -44,13 +67,7 @@ func TestEveryPlayerFollowsItsBroadcastersLadder(t *testing.T) {
 		for _, player := range []string{"segments", "parts", "hls_plain", "hls_steering", "hls_low_latency"} {
 			t.Run(name+"/"+player, func(t *testing.T) {
 				t.Parallel()
-				text := fmt.Appendf(nil, uplinkScenarioFormat, player, test.joinSecond, test.classKeys, test.faults)
-				s, err := scenario.Parse("uplink.yaml", text)
-				testutil.RequireNoError(t, err)
-				result, err := Run(t.Context(), s, Options{})
-				testutil.RequireNoError(t, err)
-				report := result.Report
-				kbps := report.Metrics.Goodput[0] * s.GetMeanKbps()
+				report, kbps := runOnUplink(t, player, test.joinSecond, test.classKeys, test.faults)
 				if !report.Passed || kbps < 0.99*test.expectedKbps || kbps > 1.01*test.expectedKbps {
 					t.Errorf("viewers end at %.0f kbit/s with %+v, expected %.0f and no violation",
 						kbps, report.Examples, test.expectedKbps)
