@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// A chunk that arrives lateChunkAge after its capture leaves the tree little of the delivery deadline.
-	lateChunkAge = 2 * time.Second
+	// A chunk that arrives lateChunkAge after its capture has used half of the time that its viewers allow.
+	lateChunkAge = 1500 * time.Millisecond
 	// lateInputTime outlasts the interval between two reports of the streams.
 	lateInputTime = 20 * time.Second
 )
@@ -24,5 +24,8 @@ func (r *receiver) recordLateInput(now time.Time) {
 // isBroadcasterLate is topology.IngestReport.IsLate.
 func (r *receiver) isBroadcasterLate(now time.Time) bool {
 	isLinkFull := isRecent(now, r.session.shard.gateway.input.sharedFaultAt.Load(), lateInputTime)
-	return now.Sub(r.lateAt) < lateInputTime && !isLinkFull
+	// The connection that was late has been replaced by this one.
+	hasDroppedRenditions := r.session.ladder.IsWithdrawal && r.session.ladder.FullBitrate > 0
+	followsDrop := hasDroppedRenditions && !r.session.isResume && now.Sub(r.startedAt) < lateInputTime
+	return (followsDrop || now.Sub(r.lateAt) < lateInputTime) && !isLinkFull
 }
