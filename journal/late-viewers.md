@@ -9,7 +9,8 @@
 | Seller or tree? | The age in each delivery | Not built: it needs a field on every link, and says nothing of a skipped segment | The relay names the stream, and the directory asks the gateway's report |
 
 With 80% of 60 viewers on paths that are too slow, the status counted up to 42 under `paths`, and listed `viewers_late` 10 s after the tenth. Once the seller began to skip, nearly all moved to `seller`.
-The causes `relay` and `tree` have unit tests only.
+In `phone-sellers-cubic`, where sellers are the only known cause, 29% of the late viewer-seconds went to `tree`, since a drop replaces the connection that had the evidence.
+Counting the drop itself, and chunks 1.5 s late instead of 2 s, left 6% (one run each). `relay` has unit tests only: in `slow-edge`, viewers left the slow edge before their second sample.
 
 A ladder for a slow viewer could take the CPU from a sale, since a running job was never displaced. Such jobs therefore start only within half of the cores for transcoding, and stop when a hot stream finds none.
 The directory keeps naming the stream while it is watched: its viewer stops being slow once it has the lower rendition, and would otherwise lose it every five minutes.
