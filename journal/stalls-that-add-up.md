@@ -19,6 +19,7 @@ The **harsh copy** below has a limit of 0.003 cores instead of 0.02. It is harde
 | A declined handoff restarted that timeout too | Latest segment at 43.7 s, handoff at 45.9 s to a relay that was paused, resume at 47.4 s | After an `overload` handoff only media counts |
 | Such a relay kept a part of its viewers, or got new ones, before its relapse | 143 viewers at the second limit | It stays empty while it is demoted |
 | A seller moved to a gateway that had a penalty, which paused 0.3 s later. Its timeout had doubled | Every viewer of that stream lost a segment | A demoted gateway declines it. The publisher no longer doubles after a pause |
+| A seller was told twice that its fault was shared: by a gateway that had just paused itself, and by a relay whose parents queued on their own links | It then waited 1.7 s for its old connection, and its viewers lost a segment | Neither claims that now. The slowest of 42 such failovers fell from 2.0 to 1.5 s (harsh copy) |
 | An edge that had paused gave up the sale's subscription with its viewers | The next failure's viewers came there, and waited 0.8 to 2 s for parents that were busy with their own failover | It keeps hot streams for 10 s |
 | An edge paused while its viewers waited for a late segment | A heartbeat at 1.2 s and the timeout of 1.5 s are beyond the deadline of the last viewers in a pass | Two prompt heartbeats, after which the timeout is 0.8 s |
 

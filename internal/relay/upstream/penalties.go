@@ -30,6 +30,7 @@ func (r *Router) detectStalledParents(now time.Time) {
 	if r.recovery.isQueueStanding(now) { // a link that was opened meanwhile takes that queue for its path's own delay
 		clearTime = 0
 	}
+	r.hasClearPath = clearTime >= timing.SteadyTime
 	for _, source := range r.sources {
 		isSilent := !source.isOrigin() && source.peer.Silence >= link.StalenessLimit
 		wasPathClear := clearTime >= max(source.peer.Silence-punctualLag, link.StalenessLimit)
@@ -119,3 +120,10 @@ func (r *Router) awaitsViewers(current *route, now time.Time) bool {
 func (r *Router) isPaused(now time.Time) bool {
 	return !r.tickedAt.IsZero() && now.Sub(r.tickedAt) > timing.RecordSilenceTimeout
 }
+
+// HasClearPath reports whether some node of the site has met no queue on its way here for timing.SteadyTime. Sources
+// that are late all the same are so by their own links.
+func (r *Router) HasClearPath() bool { return r.state.Load().hasClearPath }
+
+// HasPaused reports whether this relay has paused within timing.SteadyTime, after which every peer seems late to it.
+func (r *Router) HasPaused() bool { return r.state.Load().hasPaused }

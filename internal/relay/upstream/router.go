@@ -75,6 +75,7 @@ type Router struct {
 	lastPathID      uint64
 	tickedAt        time.Time
 	wasTickLate     bool
+	hasClearPath    bool      // see HasClearPath
 	pausedAt        time.Time // of the latest tick that followed a pause of this relay
 
 	recovery         recovery

@@ -14,13 +14,14 @@ const reconnectTime = time.Second
 
 // state is what a Router publishes for other goroutines. It is never modified.
 type state struct {
-	unreachableShards uint64
-	isIsolated        bool
-	isCongested       bool
-	areLinksClear     bool
-	unhealthyIDs      []string
-	conditions        link.Conditions
-	isFaultShared     bool // see Router.isFaultShared
+	unreachableShards       uint64
+	isIsolated              bool
+	isCongested             bool
+	areLinksClear           bool
+	unhealthyIDs            []string
+	conditions              link.Conditions
+	isFaultShared           bool // see Router.isFaultShared
+	hasClearPath, hasPaused bool
 
 	// isSiteIngestLate: most parents, which are the preferred gateways too, report link.ConditionIngestLate.
 	isSiteIngestLate bool
@@ -44,6 +45,8 @@ func (r *Router) publishState(now time.Time) {
 		isCutOff:       r.cutOff.isActive,
 		isCutEnding:    r.cutOff.isEnding(),
 		isIsolated:     true,
+		hasClearPath:   r.hasClearPath,
+		hasPaused:      now.Sub(r.pausedAt) < timing.SteadyTime,
 		areLinksClear:  r.egress.update(now, r.sources, r.observed.IsEgressSuspect),
 		isFaultShared:  r.witnesses.isFaultShared,
 		isCongested:    r.recovery.isCongested,

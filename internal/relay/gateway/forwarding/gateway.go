@@ -40,6 +40,10 @@ type Directory interface {
 type Upstream interface {
 	// IsSteady is false while all sources are late or several queue, and for a moment afterwards.
 	IsSteady() bool
+	// HasClearPath is true if the links that this relay shares with others have had no queue lately.
+	HasClearPath() bool
+	// HasPaused is true for a moment after a pause of this relay.
+	HasPaused() bool
 	// IsCongested reports whether several sources deliver late, or did a moment ago.
 	IsCongested() bool
 	// IsSiteIngestLate reports whether most broadcasters are late at most central relays.

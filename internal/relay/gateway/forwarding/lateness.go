@@ -187,6 +187,15 @@ func (g *Gateway) isLinkFull(now time.Time) bool {
 	return upstream != nil && (upstream.IsCongested() || g.isIngestLate(now))
 }
 
+// explainRefusedMove follows a false acceptsMove. A broadcaster stops its search for a fault that relays share, so one
+// that has itself paused must not claim that.
+func (g *Gateway) explainRefusedMove() *admissionError {
+	if upstream := g.options.Upstream; upstream != nil && upstream.HasPaused() {
+		return errPaused
+	}
+	return errNoBetter
+}
+
 // acceptsMove reports whether this gateway is known to do better than the one that a broadcaster would leave
 // for reason.
 // Every move costs a resend, and one to a relay outside the site two copies of the broadcast on the site's ingress.
@@ -195,7 +204,8 @@ func (g *Gateway) acceptsMove(now time.Time, reason wire.HandoffReason) bool {
 	switch reason {
 	case wire.HandoffUpstreamLost:
 		g.judgeSilence(now)
-		return !isRecent(now, g.input.silentAt.Load(), timing.SteadyTime) && (upstream == nil || upstream.IsSteady())
+		reachesSite := upstream == nil || upstream.IsSteady() || upstream.HasClearPath()
+		return reachesSite && !isRecent(now, g.input.silentAt.Load(), timing.SteadyTime)
 	case wire.HandoffOverload, wire.HandoffRebalance:
 		return upstream == nil || upstream.IsSteady() && !g.isIngestLate(now)
 	}

@@ -23,6 +23,7 @@ var (
 	errNoHall          = &admissionError{"no_hall", "this relay reaches neither hall of the stream's origin shard"}
 	errNotAccepting    = &admissionError{"not_accepting", "this relay is draining or not activated"}
 	errNoBetter        = &admissionError{wire.ReasonSharedFault, "this relay shares the fault, so a move would only add load"}
+	errPaused          = &admissionError{"paused", "this relay has just stalled, and takes no broadcaster that can go elsewhere"}
 	errShuttingDown    = &admissionError{"shutdown", "this relay is shutting down"}
 	errRelaysFull      = &admissionError{"relays_full", "no relay has capacity for this broadcast"}
 	errLinkFull        = &admissionError{"link_full", "a link or host that broadcasts share is full, and those on air are late"}

@@ -203,7 +203,7 @@ func (e *Exchange) finishGrant(now time.Time, answer *directoryAnswer) *Response
 func (e *Exchange) startAttachment(now time.Time, originGrant string) *Response {
 	g, request := e.gateway, &e.request
 	if !g.acceptsMove(now, request.Handoff) {
-		return e.refuseAsUnavailable(errNoBetter)
+		return e.refuseAsUnavailable(g.explainRefusedMove())
 	}
 	s := &Session{
 		stream: request.Stream, grant: request.Grant, originGrant: originGrant, broadcast: request.Broadcast, cost: budget.ComputeGatewayCost(&request.Broadcast),
