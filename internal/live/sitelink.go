@@ -84,10 +84,13 @@ func (s *Server) GetOutsideSentSize() float64 { return float64(s.outsideSentSize
 
 // AreMostPeersAfterCut reports whether most subscribers have link.ConditionAfterCut. Their own heartbeats are too rare
 // to show a short cut.
-func (s *Server) AreMostPeersAfterCut() bool {
-	return s.isTrueOfMostPeers(func(peer *Peer) bool {
-		return peer.link.GetPeerState().Conditions&link.ConditionAfterCut != 0
-	})
+func (s *Server) AreMostPeersAfterCut() bool { return s.isReportedByMostPeers(link.ConditionAfterCut) }
+
+// AreMostPeersUnsteady reports whether most subscribers have link.ConditionUnsteady.
+func (s *Server) AreMostPeersUnsteady() bool { return s.isReportedByMostPeers(link.ConditionUnsteady) }
+
+func (s *Server) isReportedByMostPeers(condition link.Conditions) bool {
+	return s.isTrueOfMostPeers(func(peer *Peer) bool { return peer.link.GetPeerState().Conditions&condition != 0 })
 }
 
 // ListQueueShares returns link.PeerState.QueueShare of the subscribers outside the site that are heard, in any order.

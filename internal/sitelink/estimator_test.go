@@ -215,7 +215,7 @@ func TestCopiesEndOnceAndByWhatTheLinkDelivers(t *testing.T) {
 				use.QueueShare = 1
 			}
 			share.SetHint(now, topology.SiteLinkHint{RelayCount: 1, SiteLinkUse: use})
-			share.Observe(now, &Evidence{CopyRates: map[string]float64{"tail": copyRate}})
+			share.Observe(now, &Evidence{CopyRates: map[string]float64{"tail": copyRate}, AreSubscribersUnsteady: true})
 			if rate, maxAudience := share.TakeCopyExcess(); rate > 0 {
 				copyRate, maxAudiences = copyRate-rate, append(maxAudiences, maxAudience)
 			}
@@ -232,7 +232,8 @@ func TestCrowdsCopiesEndOnlyIfTheExcessLasts(t *testing.T) {
 	use := topology.SiteLinkUse{CopyRate: 1000, SentRate: 500, QueueShare: 1, IsMeasured: true}
 	for elapsed := time.Duration(0); elapsed < 2*crowdGraceTime; elapsed += tickInterval {
 		share.SetHint(startedAt.Add(elapsed), topology.SiteLinkHint{RelayCount: 1, SiteLinkUse: use})
-		share.Observe(startedAt.Add(elapsed), &Evidence{CopyRates: map[string]float64{"sale": 1000}})
+		evidence := Evidence{CopyRates: map[string]float64{"sale": 1000}, AreSubscribersUnsteady: true}
+		share.Observe(startedAt.Add(elapsed), &evidence)
 		if _, maxAudience := share.TakeCopyExcess(); math.IsInf(maxAudience, 1) {
 			if elapsed < crowdGraceTime {
 				t.Errorf("a crowd's copies end after %v, expected at least %v", elapsed, crowdGraceTime)
@@ -241,6 +242,34 @@ func TestCrowdsCopiesEndOnlyIfTheExcessLasts(t *testing.T) {
 		}
 	}
 	t.Errorf("a crowd's copies have not ended after %v", 2*crowdGraceTime)
+}
+
+func TestParentEndsNoCopyForAFaultOfItsOwn(t *testing.T) {
+	for name, test := range map[string]struct {
+		pause                            time.Duration
+		areSubscribersUnsteady, expected bool
+	}{
+		"the site's link is slow": {areSubscribersUnsteady: true, expected: true},
+		"its own link is slow":    {},
+		"its host has paused":     {pause: 3 * time.Second, areSubscribersUnsteady: true},
+	} {
+		share, now, hasEnded := NewShare(Config{RelayRate: relayRate}), time.Unix(1000, 0), false
+		evidence := Evidence{CopyRates: map[string]float64{"tail": 1000}, QueueShares: []float64{0, 0}}
+		run := func(duration time.Duration, sentRate float64) {
+			for range duration / tickInterval {
+				now, evidence.SentSize = now.Add(tickInterval), evidence.SentSize+sentRate*tickInterval.Seconds()
+				share.Observe(now, &evidence)
+				rate, _ := share.TakeCopyExcess()
+				hasEnded = hasEnded || rate > 0
+			}
+		}
+		run(10*time.Second, 1000)
+		now = now.Add(test.pause)
+		evidence.QueueShares, evidence.AreSubscribersUnsteady = []float64{1, 1}, test.areSubscribersUnsteady
+		if run(2*time.Second, 500); hasEnded != test.expected {
+			t.Errorf("%s: hasEnded = %v, expected %v", name, hasEnded, test.expected)
+		}
+	}
 }
 
 func TestSuddenLoadDoesNotRaiseTheEstimateWhileTheLinkQueues(t *testing.T) {

@@ -12,8 +12,10 @@ const (
 	// After maxHintAge a relay goes by its own measurements.
 	maxHintAge = 1500 * time.Millisecond
 	// backlogTime is how long after a cut the link may be sending its backlog.
-	backlogTime   = 12 * time.Second
-	minRateWindow = 900 * time.Millisecond
+	backlogTime = 12 * time.Second
+	// A relay that has not run for maxObservationGap has a backlog of its own making, like that of a cut.
+	maxObservationGap = time.Second
+	minRateWindow     = 900 * time.Millisecond
 	// Each doubling of a copy's audience takes its limit an equal step from the long tail's to that of a crowdAudience.
 	crowdAudience = 64
 	// Copies end in rounds, between which the hint shows their effect. Those of crowds are spared for crowdGraceTime.
@@ -42,7 +44,8 @@ type Share struct {
 	samples []ownSample // oldest first
 	cutAt   time.Time
 
-	excessSince, endedAt time.Time // of the first and the latest round of endings
+	areSubscribersUnsteady bool
+	excessSince, endedAt   time.Time // of the first and the latest round of endings
 
 	hint      topology.SiteLinkHint
 	hintAt    time.Time
@@ -77,13 +80,20 @@ type Evidence struct {
 	SentSize float64
 	// IsCut says that most of the subscribers are silent.
 	IsCut bool
+	// AreSubscribersUnsteady says that most of them find several sources late, and not only this relay.
+	AreSubscribersUnsteady bool
 }
 
 // Observe renews the budget. It sorts evidence.QueueShares.
 func (s *Share) Observe(now time.Time, evidence *Evidence) {
-	if evidence.IsCut {
+	hasPaused := !s.observedAt.IsZero() && now.Sub(s.observedAt) > maxObservationGap
+	if hasPaused {
+		s.ceiling.slowSince = now
+	}
+	if evidence.IsCut || hasPaused {
 		s.cutAt = now
 	}
+	s.areSubscribersUnsteady = evidence.AreSubscribersUnsteady
 	s.own = s.sumEvidence(evidence)
 	s.own.SentRate = s.measureSentRate(now, evidence.SentSize)
 	s.budget = s.Estimator.Observe(now, s.estimateSiteUse(now), now.Sub(s.cutAt) < backlogTime)
@@ -181,7 +191,7 @@ func (s *Share) HasCapacityForCopy(copyRate float64, viewerCount int) bool {
 // TakeCopyExcess returns the rate of the copies that this relay must end now, and the most viewers that each may have.
 func (s *Share) TakeCopyExcess() (rate, maxAudience float64) {
 	now := s.observedAt
-	if s.budget.ExcessCopyShare == 0 || now.Sub(s.endedAt) < endingInterval {
+	if s.budget.ExcessCopyShare == 0 || !s.areSubscribersUnsteady || now.Sub(s.endedAt) < endingInterval {
 		return 0, 0
 	}
 	if now.Sub(s.endedAt) > 2*endingInterval {

@@ -150,13 +150,18 @@ func TestViewersThatFitNowhereDisturbNobodyAndPrecedeNewcomers(t *testing.T) {
 	}
 }
 
-// The displaced fill the site's link, which then has no capacity for the cached segments of the edges that return.
+// The displaced fill the site's link, and must leave it capacity for the copies of the edges that return.
 func TestLossThatFillsTheSiteLinkDisturbsNobodyElse(t *testing.T) {
 	const fault = `action: kill, target: {tier: edge, select: random, count: 7}, restart_after_s: 8,
   may_lower: true, may_shed: true, max_missed: 30`
 	text := fmt.Sprintf(lossFormat, fourRegions, 1, "accept_lower_share: 0.5", fault)
 	text = strings.Replace(text, "central: {count: 3, mbps: 110}", "central: {count: 3, mbps: 200}\n  site_mbps: 300", 1)
-	if report := runLossScenario(t, topology.ReserveRelay, text).Report; !report.Passed {
+	const maxMissedCount = 50 // of about 30,000 segments; an overflow of the link loses hundreds
+	report := runLossScenario(t, topology.ReserveRelay, text).Report
+	if count := report.Violations["missed_segment"]; count > maxMissedCount {
+		t.Fatalf("%d segments were missed, expected at most %d", count, maxMissedCount)
+	}
+	if !report.Passed {
 		t.Skipf("expected failure: violations = %v", report.Violations)
 	}
 }

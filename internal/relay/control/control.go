@@ -43,6 +43,7 @@ type Duties struct {
 		GetOutsideRates() map[string]float64
 		GetOutsideSentSize() float64
 		AreMostPeersAfterCut() bool
+		AreMostPeersUnsteady() bool
 		ListQueueShares() []float64
 		PrioritizeMostWatched()
 		PaceLinks(now time.Time)

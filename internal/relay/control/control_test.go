@@ -90,6 +90,7 @@ func (testParent) EndLeastWatched(float64, float64) int              { return 0 
 func (testParent) GetOutsideRates() map[string]float64               { return nil }
 func (testParent) GetOutsideSentSize() float64                       { return 0 }
 func (testParent) AreMostPeersAfterCut() bool                        { return false }
+func (testParent) AreMostPeersUnsteady() bool                        { return false }
 func (testParent) ListQueueShares() []float64                        { return nil }
 func (testGateway) JudgeInput(time.Time) bool                        { return false }
 func (testUpstream) Observe(upstream.Observations)                   {}

@@ -18,8 +18,9 @@ func (c *Core) observeSiteLink(now time.Time, areSubscribersSilent bool) (condit
 	c.Parent.PrioritizeMostWatched()
 	pacingRate := c.Admission.ObserveSiteLink(now, sitelink.Evidence{
 		CopyRates: c.Parent.GetOutsideRates(), QueueShares: c.Parent.ListQueueShares(),
-		IsCut:    areSubscribersSilent || c.Parent.AreMostPeersAfterCut(),
-		SentSize: c.Parent.GetOutsideSentSize() + c.ViewerLimiter.GetTotal(),
+		IsCut:                  areSubscribersSilent || c.Parent.AreMostPeersAfterCut(),
+		AreSubscribersUnsteady: c.Parent.AreMostPeersUnsteady(),
+		SentSize:               c.Parent.GetOutsideSentSize() + c.ViewerLimiter.GetTotal(),
 	})
 	c.ViewerLimiter.SetRate(pacingRate)
 	if rate := c.Admission.GetSiteOverload(); rate > 0 && c.Parent.IsLateAtMostPeers() {
