@@ -48,6 +48,8 @@ Above that the site's link overflows, and 6 and 2 viewers were lowered whose rel
 
 Edges that hold their moves until the displaced have left the site's link passed the small case of that overflow on 7 of 8 seeds instead of 3 of 6. Up to two thirds of the lowered viewers then still waited 10 s after the edges' return, so it was not kept.
 
+The invariant `displaced_precede_newcomers` fails when displaced viewers are put in the newcomers' queue. It holds without the holds for them, since a relay that refuses a resume is above its limit for newcomers too.
+
 ## Wrong guesses
 
 - That the displaced fit in all of the nominal free capacity. At 84% of it every edge stood at 97%, and 5 segments were missed: a viewer is 1.4% of these links, and playlists and catch-up take the rest. Lowering now begins at 80%, and not at two thirds.

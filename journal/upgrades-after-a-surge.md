@@ -22,6 +22,10 @@ A trace of the ledgers in `vokalo plan` showed two causes for the first part:
 The average over 0.6 s was the first guess. It dips during a surge, and ends the hold within 2 s after it. The edges were then full when one was killed, and newcomers waited until the reserve was whole.
 With real processes, on the file's first 156 s, it raised seed 302 from 0.880 to 0.900, and seed 3101 **failed** with 0.905 and a wait p99 of 1.73 s.
 
+The chosen option has no valid run with real processes. Its one run, seed 3101 on 14 shared cores, was void and short of CPU: goodput 0.72, a wait p99 of 16 s, and no violation.
+
+The fall from 0.887 to 0.894 on 0001eadc to 0.880 is not traced. `vokalo plan` does not show it: 0.882 and 0.882 there, against 0.883 and 0.894 on 2c698d7f, for seeds 302 and 1.
+
 ## Its cost elsewhere
 
 | `vokalo plan`, before and after | Goodput of the first window | Reach |
