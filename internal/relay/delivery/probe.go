@@ -63,7 +63,8 @@ type probe struct {
 
 // Media describes live media to the connection's probe.
 type Media struct {
-	Stream string
+	SegmentDuration time.Duration // or 0 if that is not known
+	Stream          string
 	// Size may be 0 for a later part of a segment, since the first one with its keyframe needs the highest rate.
 	Size        int
 	IsPart      bool
@@ -86,7 +87,8 @@ func (x *Exchange) MarkMedia(media Media) {
 		p.burstAt = now
 	}
 	p.arrivedAt = media.ArrivedAt
-	p.isMarked, p.slowPath.stream = true, media.Stream
+	p.isMarked = true
+	p.slowPath.recordSegment(&media)
 	p.path.RecordSegment()
 }
 

@@ -164,6 +164,25 @@ func TestPathIsSlowOnlyIfSegmentsKeepTakingLongerThanTheyLast(t *testing.T) {
 	}
 }
 
+func TestLongSegmentsOnABusyPathAreNotSlow(t *testing.T) {
+	const busyTime = 1400 * time.Millisecond
+	for segmentDuration, isSlow := range map[time.Duration]bool{time.Second: true, busyTime: false} {
+		r := newVirtualRelay(t, nil)
+		c := r.addHTTP2Client(1 << 30).connection
+		r.Do(func() {
+			for index := range time.Duration(5) {
+				now := r.Now().Add(index * busyTime)
+				c.probe.slowPath.recordSegment(&Media{Stream: "shop", SegmentDuration: segmentDuration})
+				c.probe.path.Observe(now, (index+1)*busyTime, 0, false)
+				c.recordSlowPath(now)
+			}
+		})
+		if slowTime := r.TakeEvidence().SlowTimes["shop"]; slowTime > 0 != isSlow {
+			t.Errorf("the slow time is %v with segments of %v, expected isSlow = %v", slowTime, segmentDuration, isSlow)
+		}
+	}
+}
+
 func TestOverdueSegmentsLeaveOldestFirst(t *testing.T) {
 	const size, rate = 2000, 10_000
 	r := newBusyRelay(t, rate)

@@ -194,7 +194,7 @@ func (w *Worker) advanceViewer(v *Viewer, next step, endPart, size int, now time
 	}
 	v.exchange.MarkMedia(delivery.Media{
 		Size: size, IsPart: v.cursor.hasParts, EndsSegment: isComplete, ArrivedAt: next.entry.ArrivedAt,
-		Stream: v.feed.name,
+		Stream: v.feed.name, SegmentDuration: next.entry.Duration,
 	})
 	if isComplete {
 		w.totals.SegmentCount++
