@@ -39,6 +39,7 @@ type benchmark struct {
 	executable, nginxModule string
 	whipFFmpeg, mediaMTX    string
 	opusClipPath            string
+	chosenSellerCount       int
 	sellerCount, runCount   int
 	duration                time.Duration
 	directory, clipPath     string // on tmpfs
@@ -65,7 +66,7 @@ func main() {
 	flag.StringVar(&b.nginxModule, "nginx-module", "/usr/lib/nginx/modules/ngx_rtmp_module.so", "nginx's RTMP module")
 	flag.StringVar(&b.whipFFmpeg, "whip-ffmpeg", "ffmpeg", "ffmpeg 8 or later, for the WHIP sellers")
 	flag.StringVar(&b.mediaMTX, "mediamtx", "mediamtx", "the MediaMTX binary")
-	flag.IntVar(&b.sellerCount, "sellers", 100, "number of sellers")
+	flag.IntVar(&b.chosenSellerCount, "sellers", 0, "number of sellers (default: 100, and 50 by WHIP or SRT)")
 	flag.IntVar(&b.runCount, "runs", 3, "runs of each case, which alternate")
 	flag.DurationVar(&b.duration, "duration", 10*time.Second, "length of one measurement")
 	cases := flag.String("cases", "rtmp,nginx,native,whip,mediamtx-whip,srt,mediamtx-srt", "the cases to run")
@@ -96,6 +97,7 @@ func (b *benchmark) run(ctx context.Context, cases []string) (err error) {
 			if starters[name] == nil {
 				return fmt.Errorf("-cases has %q, expected one of %v", name, slices.Sorted(maps.Keys(starters)))
 			}
+			b.sellerCount = cmp.Or(b.chosenSellerCount, getDefaultSellerCount(name))
 			measured, err := b.measure(ctx, starters[name])
 			if err != nil {
 				return fmt.Errorf("%s: %w", name, err)
@@ -112,6 +114,14 @@ func (b *benchmark) run(ctx context.Context, cases []string) (err error) {
 		}
 	}
 	return nil
+}
+
+// getDefaultSellerCount returns a number that one core holds.
+func getDefaultSellerCount(caseName string) int {
+	if strings.HasSuffix(caseName, "whip") || strings.HasSuffix(caseName, "srt") {
+		return 50
+	}
+	return 100
 }
 
 func getMedian(values []float64) float64 { return slices.Sorted(slices.Values(values))[len(values)/2] }

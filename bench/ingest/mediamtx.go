@@ -44,6 +44,9 @@ func (b *benchmark) startMediaMTX(protocol string) starter {
 		path := filepath.Join(b.directory, "mediamtx.yml")
 		settings := fmt.Sprintf(mediaMTXSettings, apiAddress, addresses[1], whipAddress, srtAddress)
 		command := exec.Command(b.mediaMTX, path)
+		if command.Err != nil {
+			return nil, fmt.Errorf("-mediamtx: %w", command.Err)
+		}
 		command.Stdout, command.Stderr = os.Stderr, os.Stderr
 		if err := cmp.Or(os.WriteFile(path, []byte(settings), 0o600), b.pinCommand(command), c.startProcess(command)); err != nil {
 			return nil, err
