@@ -48,7 +48,9 @@ const (
 
 // formatMarkedInput returns the arguments that encode the marked source, except for its audio codec.
 func formatMarkedInput() string {
-	const picture = "-f lavfi -i color=size=320x180:rate=%d,format=yuv420p,geq=lum=%d+%d*floor(T):cb=128:cr=128 "
+	// geq is slow, so it draws a small picture.
+	const picture = "-f lavfi -i color=size=32x18:rate=%d,format=yuv420p,geq=lum=%d+%d*floor(T):cb=128:cr=128," +
+		"scale=320:180:flags=neighbor "
 	const tone = "-f lavfi -i aevalsrc=0.5*sin(2*PI*t*(%d+%d*floor(t))):s=%d "
 	return fmt.Sprintf(picture+tone+"-t %d ", markedFPS, markedBaseLuma, lumaStep,
 		markedBaseTone, toneStep, markedSampleRate, markedSeconds+1) + encodeVideo + lowLatency
