@@ -157,6 +157,8 @@ func (r *Receiver) AddRTP(now time.Duration, data []byte) {
 		if int16(number-uint16(t.reception.highestNumber)) < -maxWindowLength {
 			return
 		}
+	} else if isOwn := t.hasSource && p.SSRC == t.ssrc; len(payload) == 0 && !isOwn {
+		return // a probe with an SSRC of its own is no new source
 	} else {
 		r.startKeyframeInterval(t)
 		t.setSource(p.SSRC)

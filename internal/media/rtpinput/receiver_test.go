@@ -209,6 +209,17 @@ func TestLostAudioBecomesSilenceAndTheRestKeepsItsTime(t *testing.T) {
 	}
 }
 
+func TestPaddingOfAnotherStreamDisturbsNoPicture(t *testing.T) {
+	const duration = 3 * time.Second
+	s := newSimulation(1, 1)
+	s.schedule(time.Second, func() {
+		s.sendPacket(rtp.Packet{Header: rtp.Header{Version: 2, PayloadType: videoType, Padding: true, PaddingSize: 200}})
+	})
+	if count := len(selectFrames(s.run(duration), media.Video)); count != int(duration/pictureInterval) {
+		t.Errorf("got %d pictures, expected %d", count, duration/pictureInterval)
+	}
+}
+
 func TestBFramesAreRefused(t *testing.T) {
 	s := newSimulation(1, 1)
 	stream := s.layers[0]
