@@ -24,9 +24,6 @@ const (
 	peakDecayTime  = time.Minute
 	// A relay that is contendedFactor full survives the loss of about half of its CPU.
 	contendedFactor = 0.5
-	// A contended relay with costlyHandoffCount clients cannot keep a part of them: the handoffs of the rest would take
-	// the CPU time that their segments need.
-	costlyHandoffCount = 500
 	// A supply that stays low for maxShortageTime is the relay's new size.
 	maxShortageTime = 5 * time.Second
 
@@ -155,10 +152,9 @@ func (m *Monitor) observeSupply(now time.Time, evidence *Evidence) (hasFallen bo
 // classifyShortage precedes the record of the fault.
 func (m *Monitor) classifyShortage(now time.Time, evidence *Evidence, hasSupplyFallen bool) {
 	isRelapse := m.score.GetLevel(now) >= RelapseLevel && evidence.IsShortOfCPU
-	isContention := hasSupplyFallen && evidence.IsShortOfCPU && evidence.CoreLimit >= minSupplyShare*m.peakCores
-	areHandoffsCostly := isContention && evidence.ClientCount >= costlyHandoffCount
-	isCollapse := hasSupplyFallen && (evidence.HasCollapsed || isRelapse) || areHandoffsCostly
+	isCollapse := hasSupplyFallen && (evidence.HasCollapsed || isRelapse)
 	m.hasCollapsed = m.hasCollapsed && m.score.GetFactor(now) < DemotionFactor || isCollapse
+	isContention := hasSupplyFallen && evidence.IsShortOfCPU && evidence.CoreLimit >= minSupplyShare*m.peakCores
 	m.wasContended = m.wasContended && m.score.GetLevel(now) > 0 || isContention
 }
 

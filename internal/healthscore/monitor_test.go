@@ -257,22 +257,6 @@ func TestRelayReturnsSlowlyFromContentionButNotFromAQuota(t *testing.T) {
 	}
 }
 
-func TestFirstShortageIsACollapseOnlyForALargeRelayUnderContention(t *testing.T) {
-	for _, test := range []struct {
-		clientCount int
-		coreLimit   float64
-		expected    bool
-	}{{costlyHandoffCount, 1, true}, {costlyHandoffCount - 1, 1, false}, {costlyHandoffCount, 0.4, false}} {
-		tier := newTestTier(10)
-		relay := tier.relays[0]
-		relay.evidence.Cores, relay.evidence.IsShortOfCPU = 0.4, true
-		relay.evidence.ClientCount, relay.evidence.CoreLimit = test.clientCount, test.coreLimit
-		if tier.run(2 * tickInterval); relay.MustEvacuate() != test.expected {
-			t.Errorf("MustEvacuate = %v for %+v", !test.expected, test)
-		}
-	}
-}
-
 func TestSecondShortageOfCPUIsACollapse(t *testing.T) {
 	tier := newTestTier(10)
 	relay := tier.relays[0]
