@@ -57,6 +57,18 @@ func (h history) getValueAt(at time.Time) float64 {
 	return value
 }
 
+// interpolateAt is getValueAt for a value that changes linearly between samples. With getValueAt, a sample that is
+// a millisecond late would move a window's end by a whole PlanInterval.
+func (h history) interpolateAt(at time.Time) float64 {
+	nextIndex := slices.IndexFunc(h, func(s sample) bool { return s.at.After(at) })
+	if nextIndex <= 0 {
+		return h.getValueAt(at)
+	}
+	previous, next := h[nextIndex-1], h[nextIndex]
+	share := at.Sub(previous.at).Seconds() / next.at.Sub(previous.at).Seconds()
+	return previous.value + share*(next.value-previous.value)
+}
+
 // getMaximumSince returns the largest value that was in effect from since onward.
 func (h history) getMaximumSince(since time.Time) float64 {
 	maximum := h.getValueAt(since)
@@ -133,5 +145,5 @@ func (f *forecaster) measureLeastSlope(now time.Time, window time.Duration, wind
 }
 
 func (f *forecaster) measureSlope(end time.Time, window time.Duration) float64 {
-	return (f.growth.getValueAt(end) - f.growth.getValueAt(end.Add(-window))) / window.Seconds()
+	return (f.growth.interpolateAt(end) - f.growth.interpolateAt(end.Add(-window))) / window.Seconds()
 }

@@ -2,6 +2,7 @@ package autoscale_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/vokalo-live/vokalo/internal/directory/autoscale"
 )
@@ -78,5 +79,34 @@ func TestStandingQueueIsServedAlthoughTheSumsShowFreeCapacity(t *testing.T) {
 	c.requireCapacity(ownedCapacity + relayLimit)
 	c.afterReports = nil
 	c.runFor(40, baseDemand)
+	c.requireInstanceCount(0, 0)
+}
+
+func TestTimerJitterDoesNotChangeTheForecast(t *testing.T) {
+	var targetCounts [2][]int
+	for index, jitter := range []time.Duration{0, time.Millisecond} {
+		c := newCluster(t, autoscale.Settings{}, makeBehavior(100, 60))
+		c.afterReports = func() {
+			c.tickDelay = jitter * (c.elapsed / autoscale.PlanInterval % 3)
+			targetCounts[index] = append(targetCounts[index], c.planner.Status().TargetCount)
+		}
+		c.runFor(60, baseDemand)
+		c.runRamp(15, surgeDemand)
+	}
+	for index, expected := range targetCounts[0] {
+		if actual := targetCounts[1][index]; actual < expected-1 || actual > expected+1 {
+			t.Fatalf("the target of plan %d is %d with jitter, expected %d", index, actual, expected)
+		}
+	}
+}
+
+func TestQueueBehindAFullSiteLinkOrdersNothing(t *testing.T) {
+	c := newCluster(t, reactive, makeBehavior(10, 40))
+	c.afterReports = func() {
+		c.state.UpdateRelay("edge-0", func(relay *autoscale.Relay) {
+			relay.Reserved, relay.Queued, relay.IsSiteLinkFull = 0, relay.Reserved, true
+		})
+	}
+	c.runFor(60, 0.9*ownedCapacity)
 	c.requireInstanceCount(0, 0)
 }

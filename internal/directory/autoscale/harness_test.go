@@ -42,6 +42,9 @@ type cluster struct {
 	// listingDelay is the age from which the provider lists an instance.
 	listingDelay time.Duration
 
+	// tickDelay is added to the planner's time.
+	tickDelay time.Duration
+
 	// afterReports, if set, is called before each plan.
 	afterReports func()
 
@@ -80,7 +83,7 @@ func (c *cluster) changeLeader() {
 	c.planner = autoscale.NewPlanner(c.settings, fmt.Sprint(c.leaderCount))
 }
 
-func (c *cluster) getTime() time.Time { return startTime.Add(c.elapsed) }
+func (c *cluster) getTime() time.Time { return startTime.Add(c.elapsed + c.tickDelay) }
 
 func (c *cluster) Launch(_ context.Context, id string) error {
 	if c.isThrottled != nil && c.isThrottled() {

@@ -56,6 +56,8 @@ type Load struct {
 	// Queued is the rate, at the requested renditions, of clients waiting for relay
 	// capacity, in the queue or unanswered. It excludes broadcasters that wait for a full origin.
 	Queued float64
+	// IsSiteLinkFull says that this central relay's share of the site's link has no capacity for newcomers.
+	IsSiteLinkFull bool
 	// ViewerCount is the number of attached viewers.
 	ViewerCount int
 }

@@ -1,6 +1,9 @@
 package autoscale
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// A queue stands if it has been at least minQueueShare of the demand for standingQueueTime.
@@ -21,7 +24,10 @@ type strandedCapacity struct {
 // addObservation returns the stranded rate. lacksInstances says that the queue is explained by instances on their way.
 func (s *strandedCapacity) addObservation(now time.Time, t totals, lacksInstances bool) float64 {
 	unusedRate := 0.0
-	if !lacksInstances && t.queued >= minQueueShare*t.demand && t.queued > 0 {
+	hasQueue := t.queued > 0 && t.queued >= minQueueShare*t.demand
+	// An instance needs its copies over the same link.
+	isSiteLinkFull := slices.ContainsFunc(t.fixedRelays, func(relay Relay) bool { return relay.IsSiteLinkFull })
+	if hasQueue && !lacksInstances && !isSiteLinkFull {
 		for _, relay := range t.fixedRelays {
 			unusedRate += max(relay.Limit-relay.Reserved, 0)
 		}

@@ -82,6 +82,7 @@ func convertReport(report *topology.Report) autoscale.Load {
 		Limit: report.Limit, Reserved: report.ViewerRate + report.GatewayRate + report.ParentRate,
 		ViewerReserved: report.ViewerRate, Deficit: report.Deficit + report.GetCDN().Rate,
 		Queued: report.QueuedRate + report.UnansweredRate, ViewerCount: report.Viewers,
-		DomainReserve: report.DomainReserve,
+		DomainReserve:  report.DomainReserve,
+		IsSiteLinkFull: report.SiteLink != nil && report.SiteLink.Estimate > 0 && report.SiteLink.NewcomerFree <= 0,
 	}
 }
