@@ -71,3 +71,67 @@ Wrong guesses: that a provider's calls are too cheap to matter, and that the lab
 
 Do the fixes of the first run's causes hold at full size, on a new seed? Does the queue end within 55 s of the opening, and do 98% have their rendition within 85 s?
 The rehearsal is `flash-sale` on 8 hosts. It checks launches over several provider hosts, and has the tightest limit on node-seconds.
+
+The rehearsal passed (`order-sooner.md`).
+
+## Second run, on ecd4edf0
+
+**Seed 4817 was void, and would have failed by much more.** Stalls excused 0.0133 of the viewer-seconds, and with them 2.27 million misses and 38,952 drops. Beyond those, 584,287 segments of 373 million
+were missed, 166,195 sessions were lowered and 5,184 dropped. Goodput was 0.886 and 0.923, reach 0.890, the join answer's p99 1.09 s, and the cloud cost 32,517 node-seconds of 30,000.
+No acknowledged segment was lost, and none was out of order. It cost 187 core-hours.
+
+The layout was the same, but the hosts were three times as noisy: 64 of the 100 edge hosts lost a quarter of their CPU for 10 s, against 11. That is far beyond the target's tenth,
+so the two runs do not compare their builds. Neither question of this run was answered.
+
+| Until | Seconds | Limit |
+| --- | --- | --- |
+| 98% are admitted, from the opening | First at about 74; a queue stood again from 114 until the fall | 42 |
+| 98% have their rendition | never | 67 |
+| The last cloud relay is returned, from the start of the fall | 40 | about 12 |
+
+| Phase | Machines | Half | 90% | Last | Why the last were last |
+| --- | --- | --- | --- | --- | --- |
+| An edge is 90% reserved, s after the opening | 600 | 12.0 | 13.0 | 16.0 | A host with 46% of steal time |
+| A cloud relay that later booted is ordered | 201 | 3.7 | 39.7 | 92.4 | They replaced penalised edges and cloud relays |
+| It has booted | 201 | 71.7 | 99.7 | 145.4 | Ordered late |
+| It is 90% reserved, s after its boot | 199 | 9.8 | 15.3 | 28.6 | Not traced |
+| It is returned, s after the fall began | 191 | 33.4 | 37.9 | 40.6 | The policy's wait |
+
+A segment arrives after 0.42 s at the median, and 1.56 s at p99. The wait including the queue is 54.6 s at p99.
+
+| Hosts, from 70 to 210 s | Computing | Kernel | Waiting for disk | Stolen | Idle | A quarter stolen for 10 s | Cores of the nodes; cores' worth waiting to run |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 100 with edges, cloud relays and viewers | 13% | 33% | 0% | 13% | 41% | 64 hosts | 124; 246 |
+| 11 with central relays | 16% | 35% | 0% | 11% | 39% | 5 | 22; 33 |
+| 8 with origins (disks 15% busy) | 16% | 21% | 0.7% | 14% | 49% | 6 | 14; 15 |
+| 2 with the directory (disks 14% busy) | 10% | 8% | 0.2% | 6% | 76% | 1 | 2.1; 0.4 |
+
+The launches no longer waited: 140 were recorded 4 s after the opening, on hosts that were slower than before.
+
+### Causes
+
+| Finding | Evidence | State |
+| --- | --- | --- |
+| **A full link passes for a shortage of CPU, and that spreads** | 599 of 600 edges were penalised. Of 1,788 verdicts that the CPU supply had fallen, 520 were on hosts with under 10% of steal time and over 20% idle; the first run had 15 of 153. One such edge was filled to its resume limit, wrote 1.33 s late, and shed 17% of its viewers onto other full reserves | The cause is inferred from the logs, and was not reproduced |
+| Penalties withheld a fifth to a quarter of the edges | Their limits summed to 2,240 to 2,630 MB/s of 3,155 from 116 s until the fall. The autoscaler made up for it until its quota ended, which is the excess of node-seconds | Follows from the first |
+| A slow host stays saturated by its clients' reconnects | Four hosts opened 4 to 6 times the usual connections, had under 5% idle, and overflowed the laboratory's UDP buffers. Viewers that began at their edges had half of the misses from 160 to 190 s | Partly the laboratory's: its viewers share a host with their edges |
+| Edges had 10% of their limits free beside a queue of 500,000 | From 92 to 104 s | Not traced; probably the holds after failures |
+| Long-tail streams missed 57,000 segments at 90 s | Five central relays were penalised at 89 to 93 s, and one cut its link to 20 Mbit/s | Not traced further |
+| The autoscaler's target went 108, 1, 5, 112 in four seconds | A tick that was a millisecond late halved a window of one second. No boot was cancelled for it | Fixed, with a test |
+
+## Evacuating at the first shortage
+
+The first run suggested that a starved relay should hand off everyone at once. Commit VARIANT does so for a relay with 500 clients. It was tried on 16 edges with 940 viewers each,
+on shared cores, by moving relays to one core beside a busy loop for 7 s.
+
+| Starved | Misses when only the excess moves | When everyone moves |
+| --- | --- | --- |
+| Four edges, one after another | 25; 103 | 0; 3,363, nearly all while the whole machine lost a quarter of its CPU |
+| All 16 together | 82,693; 63,143 (void) | 176,387 (void); 78,126 (void) |
+
+It helps one relay, and makes a shared shortage worse. It was reverted, and the second run shows how likely a shared shortage is.
+
+## What stands in the way
+
+Both runs were void, so the target has not been shown on hosts as they come. A relay must first tell a full link from a lack of CPU, and shed without overloading its peers.
+One host that loses 60% of its CPU for 100 s also has about enough viewers to void a run alone. Viewers on hosts of their own would avoid that, and cost more hosts.
