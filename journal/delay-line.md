@@ -62,3 +62,13 @@ Seed 506. A run carries 52 to 57 GB, which is about 3.5 Gbit/s during the sale; 
 
 The longest stall of the fourth run came while its cores were 96% busy. A load worker needed up to 0.55 cores there, so scenarios with paths get twice as many;
 that change's own gain is not measured.
+
+## A valid run
+
+The delay line was not what voided these runs. On 32 idle EPYC cores, after 12 GB of the virtual machine's memory had been touched once, 0.0015% of 45 million packets were late
+and the generator's longest stall was 0.04 s. The machine was 80% idle: the delay line took 3.5 cores, the clients 1.3 and the edges 1.6. Touching that memory took 45 s, so a fresh machine's page faults
+are the likely cause of some earlier stalls. Two runs side by side on such a machine, without that step and with its host busy, had stalls of 4 s and 6 to 7% of late packets.
+
+The run carries 55 GB, as the void ones did, and that was all that the relays sent. 5 Gbit/s is still untested.
+[Restarting BBR](phone-paths.md#bbrs-estimate) cut the frames from 25 to 18 million and the delay line's CPU by a fifth. A new profile was as flat as the first, with an eighth of the time in the delay line's own code,
+so neither it nor the load generator was changed.
