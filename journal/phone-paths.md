@@ -102,4 +102,6 @@ Without the poor path, 3% of the joins take over 1 s. Goodput lacks the poor pat
 ## In Chromium
 
 `bench-latency` at 70 ms, 20 ms of jitter and 0.5% loss; see [performance](../docs/performance.md#capture-to-screen). SRS was not at hand.
-SWIPES
+
+A swipe's median was 0.13, 0.37 and 0.34 s in three runs. The two streams were probably gathered at different edges in the latter two, and a redirect closed the old connection, so each swipe paid for a handshake.
+A relay now keeps an HTTP/2 connection that has carried a stream. Three runs then gave 0.11, 0.11 and 0.18 s. A preloaded swipe took 0.014 to 0.034 s in all six.
