@@ -27,9 +27,9 @@ A failover runs from the lost connection to a native viewer's acceptance, or to 
 
 | Player | Least | 70 ms: before | Path rules | BBR from the accept | `initcwnd 24` | 180 ms: before | After |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| Native, direct | 3 | 4.8 | 4.8 | 4.6 | IWN | 5.0 | 4.7 |
-| Low-Latency HLS, direct | 5 | 7.4 | 7.5 | 6.6 | IWL | 7.1 | 8.4 |
-| HLS, direct | 5 | 8.4 | 8.6 | 8.0 | IWH | 9.2 | 8.5 |
+| Native, direct | 3 | 4.8 | 4.8 | 4.6 | 3.8 | 5.0 | 4.7 |
+| Low-Latency HLS, direct | 5 | 7.4 | 7.5 | 6.6 | 6.4 | 7.1 | 8.4 |
+| HLS, direct | 5 | 8.4 | 8.6 | 8.0 | 7.4 | 9.2 | 8.5 |
 | Native, with redirects | 6 | 9.4 | 8.6 | 10.6 | | | |
 | Native, failover | 3 | 3.6 | 4.0 | 3.6 | | 3.5 | 3.6 in the full run |
 | HLS, failover | 5 | 12.7 | 13.1 | 14.0 | | 7.4 | 7.8 |
@@ -40,6 +40,7 @@ The rows with redirects and failovers have 5 to 38 samples each, and show no cha
   the lowest rendition's first part is 16 packets, and its first segment 35.
 - **BBR from the accept** widens the window by the packets of the handshake and the playlists, which CUBIC does not count while it is idle. It saves HLS most of a round trip.
   Cutting the handshake into small packets would widen it further. That was not built: it evades the initial window, and adds losses to the handshake.
+- **`initcwnd 24`** saves a native viewer 0.8 round trips on both paths, and HLS at 180 ms about one. Scenarios run without it.
 - **A Low-Latency player at 180 ms lost 1.3 round trips,** because its first picture is now a segment and not a part. With parts, a third of its segments were late.
 - **Gathering** redirected two thirds of the long tail's joins while the site's link was a fifth full. Without that, the full run's dials for a join fell from 1.42 to 1.16,
   and the long tail's native first picture from 0.58 to 0.39 s at 70 ms, and from 1.42 to 0.85 s at 180 ms. Its copies then took up to 390 of the link's 1,000 Mbit/s. Goodput did not fall.
@@ -91,7 +92,6 @@ data has been acknowledged, which the TLS handshake provides.
 | Before, and the first two steps, side by side; 506 | 16 cores each, on a busy host | 0.755, 0.762 | 0.65, 4.7; 0.58, 3.8 | 38%, 13% | Both void: stalls of 4 s |
 | The first two steps and the seller's BBR; 506 | 32 idle cores | 0.826 | 0.369, 1.53 | 2.2% | Failed |
 | With the rest; 506 | 13 cores | 0.840 | 0.358, 1.44 | 1.5% | Void: a stall of 0.28 s |
-FULLROWS
 
 In the rows after the first, reach was 0.993, the part delay 0.90 to 0.93 s at p99, and no session was dropped.
 
