@@ -20,6 +20,7 @@ The **harsh copy** below has a limit of 0.003 cores instead of 0.02. It is harde
 | Such a relay kept a part of its viewers, or got new ones, before its relapse | 143 viewers at the second limit | It stays empty while it is demoted |
 | A seller moved to a gateway that had a penalty, which paused 0.3 s later. Its timeout had doubled | Every viewer of that stream lost a segment | A demoted gateway declines it. The publisher no longer doubles after a pause |
 | A seller was told twice that its fault was shared: by a gateway that had just paused itself, and by a relay whose parents queued on their own links | It then waited 1.7 s for its old connection, and its viewers lost a segment | Neither claims that now. The slowest of 42 such failovers fell from 2.0 to 1.5 s (harsh copy) |
+| A pause was counted twice in a segment's age | A gateway or parent that woke sent media ahead of its next heartbeat, and the receiver took the link's staleness for transit time. A segment that was 1.6 s old was skipped as 2.9 s old | An overdue heartbeat goes first |
 | An edge that had paused gave up the sale's subscription with its viewers | The next failure's viewers came there, and waited 0.8 to 2 s for parents that were busy with their own failover | It keeps hot streams for 10 s |
 | An edge paused while its viewers waited for a late segment | A heartbeat at 1.2 s and the timeout of 1.5 s are beyond the deadline of the last viewers in a pass | Two prompt heartbeats, after which the timeout is 0.8 s |
 

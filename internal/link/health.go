@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -93,6 +94,8 @@ type Health struct {
 	peerBacklogDelay atomic.Int64
 
 	sentAt, pacingTime atomic.Int64 // of this end's latest heartbeat, and the waits since
+	// latest is this end's latest heartbeat, or nil once AppendOverdueHeartbeat has repeated it.
+	latest atomic.Pointer[Heartbeat]
 
 	queue queueMeter
 }
@@ -109,6 +112,27 @@ func (h *Health) RecordPacing(delay time.Duration) { h.pacingTime.Add(int64(dela
 
 // AppendHeartbeat appends this end's heartbeat frame.
 func (h *Health) AppendHeartbeat(buffer []byte, now time.Duration, heartbeat Heartbeat) []byte {
+	repeated := heartbeat
+	repeated.SignedTrust = ""
+	buffer = h.encodeHeartbeat(buffer, now, heartbeat)
+	h.latest.Store(&repeated)
+	return buffer
+}
+
+// AppendOverdueHeartbeat must precede every other frame. After a pause of this process it repeats the latest heartbeat
+// with the present clock. The peer would otherwise take the pause for the transit time of that frame, whose media is
+// new or has the pause in its age already. It repeats a heartbeat only once, since its content is old.
+func (h *Health) AppendOverdueHeartbeat(buffer []byte, now, interval time.Duration) []byte {
+	if now-time.Duration(h.sentAt.Load()) < interval+timing.RetransmissionDelay {
+		return buffer
+	}
+	if latest := h.latest.Swap(nil); latest != nil {
+		return h.encodeHeartbeat(buffer, now, *latest)
+	}
+	return buffer
+}
+
+func (h *Health) encodeHeartbeat(buffer []byte, now time.Duration, heartbeat Heartbeat) []byte {
 	if elapsed := int64(now) - h.sentAt.Swap(int64(now)); 2*h.pacingTime.Swap(0) > elapsed {
 		heartbeat.Conditions |= ConditionPaced
 	}

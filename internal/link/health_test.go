@@ -119,3 +119,24 @@ func TestClientClosesASilentLinkAndRedials(t *testing.T) {
 		t.Errorf("the links ended with %q, expected two timeouts", messages)
 	}
 }
+
+func TestFrameAfterAPauseOfItsSenderHasNoTransitDelay(t *testing.T) {
+	var sender, receiver Health
+	receive := func(now time.Duration, frame []byte) {
+		if err := receiver.HandleHeartbeat(now, wire.Frame{Body: frame[wire.FrameHeaderSize:]}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	receive(0, sender.AppendHeartbeat(nil, 0, Heartbeat{Status: 5}))
+	if frame := sender.AppendOverdueHeartbeat(nil, 2*DefaultHeartbeatInterval, DefaultHeartbeatInterval); frame != nil {
+		t.Error("a heartbeat was repeated before it was overdue")
+	}
+	const pause = 1500 * time.Millisecond
+	receive(pause, sender.AppendOverdueHeartbeat(nil, pause, DefaultHeartbeatInterval))
+	if delay := ComputeTransitDelay(receiver.GetStaleness(pause)); delay > 0 || receiver.GetPeerStatus() != 5 {
+		t.Errorf("transit delay = %v and status = %d, expected 0 and 5", delay, receiver.GetPeerStatus())
+	}
+	if frame := sender.AppendOverdueHeartbeat(nil, 2*pause, DefaultHeartbeatInterval); frame != nil {
+		t.Error("a heartbeat was repeated twice")
+	}
+}

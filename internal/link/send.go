@@ -130,6 +130,7 @@ func (c *Conn) enqueue(message wire.Message, prefix, payload []byte, flushMode f
 		pending.queuedAt = time.Now()
 	}
 	q.size -= len(pending.copied)
+	pending.copied = c.health.AppendOverdueHeartbeat(pending.copied, c.getClock(), c.options.HeartbeatInterval)
 	if message != nil {
 		pending.copied = message.AppendFrame(pending.copied)
 	}

@@ -176,6 +176,11 @@ func (l *nodeLink) preparePending() []byte {
 	return l.pending
 }
 
+func (l *nodeLink) appendOverdueHeartbeat() {
+	interval := cmp.Or(l.options.HeartbeatInterval, link.DefaultHeartbeatInterval)
+	l.pending = l.health.AppendOverdueHeartbeat(l.preparePending(), l.getClock(), interval)
+}
+
 func (l *nodeLink) markDue() {
 	l.isLazy = false
 	if !l.isDue {
@@ -184,8 +189,10 @@ func (l *nodeLink) markDue() {
 }
 
 func (l *nodeLink) SendDeferred(message wire.Message) {
-	if start := len(l.pending); !l.isClosed {
-		l.pending = message.AppendFrame(l.preparePending())
+	if !l.isClosed {
+		l.appendOverdueHeartbeat()
+		start := len(l.pending)
+		l.pending = message.AppendFrame(l.pending)
 		if l.observeSent != nil {
 			l.observeSent(l.pending[start:])
 		}
@@ -199,7 +206,8 @@ func (l *nodeLink) Send(message wire.Message) {
 
 func (l *nodeLink) appendParts(prefix, payload []byte) {
 	if !l.isClosed {
-		l.pending = append(append(l.preparePending(), prefix...), payload...)
+		l.appendOverdueHeartbeat()
+		l.pending = append(append(l.pending, prefix...), payload...)
 		if l.observeSent != nil {
 			l.observeSent(prefix)
 		}
