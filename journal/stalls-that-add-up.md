@@ -58,9 +58,11 @@ The client now reads the silent connection on while it resumes, as after any oth
 
 The first run with scores missed 16,605 segments, all at relays on hosts that lost 35 to 65% of their CPU.
 
-- **A relay was refilled within 16 s of its fault, and failed again:** 1,459 misses. An empty relay cannot measure what a contended host would leave it. It now returns from half of its capacity over a minute.
-  That costs up to half of each such relay for that minute. A quota is exempt, since its return is visible.
-- **A relay at level 6 kept 700 to 1,400 viewers for a minute,** since each shortage only shed its excess. A second shortage now empties it.
+- **A relay was refilled within 16 s of its fault, and failed again:** 1,459 misses. An empty relay cannot measure what a contended host would leave it. f89078d6 let it return from half of its capacity over a minute.
+  That was removed again. In a second run, with three times the steal, 599 of 600 edges had a fault, and the edges admitted only 71 to 81% of their capacity while up to 520,000 viewers queued. The limit had no bound for the tier.
+- **520 of that run's 1,788 verdicts of a fallen CPU supply were on hosts with under 10% steal and over 20% idle.** Resumes had filled the link, which made writes late, and threads that woke together waited for a core.
+  The relay shed viewers into the others' reserves, which repeated it there. Such lateness is now the link's. This has a unit test, and no run at full size.
+- **A relay at level 6 kept 700 to 1,400 viewers for a minute,** since each shortage only shed its excess. A third shortage now empties it.
 - **Leaving on steal time alone was not taken.** 33 of 100 relay hosts had a second with over 30% stolen, and about a dozen hosts had nearly all the misses.
 
 ## Two gateways for the hottest seller

@@ -22,8 +22,6 @@ const (
 	minSupplyShare = 0.75
 	maxUsedShare   = 0.85
 	peakDecayTime  = time.Minute
-	// A relay that is contendedFactor full survives the loss of about half of its CPU.
-	contendedFactor = 0.5
 	// A supply that stays low for maxShortageTime is the relay's new size.
 	maxShortageTime = 5 * time.Second
 
@@ -43,9 +41,7 @@ const (
 type Evidence struct {
 	// Cores is what the process can count on, and NeededCores what its clients take. Both are 0 if that is unknown.
 	Cores, NeededCores float64
-	// CoreLimit is the process's quota, or the cores that it may run on.
-	CoreLimit    float64
-	IsShortOfCPU bool
+	IsShortOfCPU       bool
 	// HasCollapsed says that the process can carry less than half of its load.
 	HasCollapsed bool
 	// CutLinkRate is the new estimate of the link in bytes per second if this tick has lowered it, and otherwise 0.
@@ -67,7 +63,6 @@ type Monitor struct {
 	evidence        string    // of the latest fault
 	hasLostCapacity bool      // during the present penalty
 	hasCollapsed    bool      // see MustEvacuate
-	wasContended    bool      // see GetAdmissionFactor
 
 	peakCores, peakNeededCores float64
 	shortSince                 time.Time
@@ -151,11 +146,9 @@ func (m *Monitor) observeSupply(now time.Time, evidence *Evidence) (hasFallen bo
 
 // classifyShortage precedes the record of the fault.
 func (m *Monitor) classifyShortage(now time.Time, evidence *Evidence, hasSupplyFallen bool) {
-	isRelapse := m.score.GetLevel(now) >= RelapseLevel && evidence.IsShortOfCPU
-	isCollapse := hasSupplyFallen && (evidence.HasCollapsed || isRelapse)
+	keepsRelapsing := m.score.GetLevel(now) >= ReplacementLevel && evidence.IsShortOfCPU
+	isCollapse := hasSupplyFallen && (evidence.HasCollapsed || keepsRelapsing)
 	m.hasCollapsed = m.hasCollapsed && m.score.GetFactor(now) < DemotionFactor || isCollapse
-	isContention := hasSupplyFallen && evidence.IsShortOfCPU && evidence.CoreLimit >= minSupplyShare*m.peakCores
-	m.wasContended = m.wasContended && m.score.GetLevel(now) > 0 || isContention
 }
 
 // addSample returns the total of the latest evidenceWindow.
@@ -215,17 +208,6 @@ func (m *Monitor) GetFactor() float64 {
 		relief = max(relief, blindRelief) // every other relay may have the same fault
 	}
 	return applyRelief(m.getOwnFactor(), relief)
-}
-
-// GetAdmissionFactor is GetFactor for added load. An empty relay sees that its quota has returned, but not that steal
-// time or other processes would now leave it enough. After such a fault it therefore returns from contendedFactor
-// only as fast as its level falls.
-func (m *Monitor) GetAdmissionFactor() float64 {
-	if !m.wasContended || m.hint.IsFaultShared {
-		return m.GetFactor()
-	}
-	ceiling := 1 - (1-contendedFactor)*min(m.score.GetLevel(m.observedAt), 1)
-	return min(m.GetFactor(), applyRelief(ceiling, m.hint.Relief))
 }
 
 // getOwnFactor is GetFactor before the directory's bounds. After a collapse the slow start begins at DemotionFactor.

@@ -240,28 +240,11 @@ func TestCollapseOfAWholeTierEvacuatesNobody(t *testing.T) {
 	}
 }
 
-func TestRelayReturnsSlowlyFromContentionButNotFromAQuota(t *testing.T) {
-	tier := newTestTier(10)
-	contended, limited := tier.relays[0], tier.relays[1]
-	usual := contended.evidence
-	contended.evidence.Cores, contended.evidence.CoreLimit, contended.evidence.IsShortOfCPU = 0.4, 1, true
-	limited.evidence.Cores, limited.evidence.CoreLimit, limited.evidence.IsShortOfCPU = 0.4, 0.4, true
-	tier.run(tickInterval)
-	contended.evidence, limited.evidence = usual, usual
-	tier.run(BasePenalty)
-	for _, expected := range []float64{0.5, 0.75, 1} {
-		if factor := contended.GetAdmissionFactor(); factor != expected || limited.GetAdmissionFactor() != 1 {
-			t.Errorf("factors = %v and %v, expected %v and 1", factor, limited.GetAdmissionFactor(), expected)
-		}
-		tier.run(levelDecayTime / 2)
-	}
-}
-
-func TestSecondShortageOfCPUIsACollapse(t *testing.T) {
+func TestThirdShortageOfCPUIsACollapse(t *testing.T) {
 	tier := newTestTier(10)
 	relay := tier.relays[0]
 	usual := relay.evidence
-	for _, isExpected := range []bool{false, true} {
+	for _, isExpected := range []bool{false, false, true} {
 		relay.evidence.Cores, relay.evidence.IsShortOfCPU = 0.4, true
 		if tier.run(2 * tickInterval); relay.MustEvacuate() != isExpected {
 			t.Errorf("MustEvacuate = %v, expected %v", !isExpected, isExpected)

@@ -48,6 +48,8 @@ const (
 	maxElasticFactor = 2.25
 	// supplySmoothing outlasts the resolution of the kernel's counters, and a burst of another process.
 	supplySmoothing = time.Second
+	// A host with spareHostShare of its cores idle makes no process late.
+	spareHostShare = 0.25
 	// minGrantedCores keeps a nearly idle process, whose use says nothing about the supply, from refusing everything
 	// after one delay.
 	// It does not apply to a process that uses all of Sample.CoreLimit.
@@ -191,8 +193,12 @@ func (m *Model) learnCPU(latest cpuUse, weight float64) {
 // GetCores returns the cores that the process can count on, or 0 before the first Observe.
 func (m *Model) GetCores() float64 { return min(m.sample.CoreLimit, m.grantedCores, m.getSupply()) }
 
-// GetCoreLimit returns Sample.CoreLimit of the latest Observe.
-func (m *Model) GetCoreLimit() float64 { return m.sample.CoreLimit }
+// HasSpareCores reports whether neither the host nor the quota has lately limited the process. next is the sample for
+// the coming Observe. Threads can wait for a core all the same, when many wake at once.
+func (m *Model) HasSpareCores(next Sample) bool {
+	isThrottled := next.ThrottledTime > m.sample.ThrottledTime || isQuotaSaturated(m.sample, next)
+	return !isThrottled && next.CoreCount > 0 && m.used+m.foreign < (1-spareHostShare)*next.CoreCount
+}
 
 func (m *Model) observeSupply(previous, current Sample, load *Load) {
 	seconds := current.At.Sub(previous.At).Seconds()

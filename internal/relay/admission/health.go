@@ -99,7 +99,7 @@ func (c *Controller) ListHealthFaults() []topology.Fault {
 
 func (c *Controller) applyHealthFactor() {
 	if !isAdmissionDisabled {
-		c.ledger.SetHealthFactor(c.health.monitor.GetAdmissionFactor())
+		c.ledger.SetHealthFactor(c.health.monitor.GetFactor())
 	}
 }
 
@@ -142,13 +142,7 @@ func (h *health) listFailovers() (list []topology.Failovers) {
 // reportHealth completes FillReport. What a penalty withholds is not advertised as ReserveFree.
 func (c *Controller) reportHealth(report *topology.Report) {
 	report.Health, report.Failovers = c.health.monitor.GetReport(), c.health.listFailovers()
-	if c.health.monitor.GetAdmissionFactor() == 1 || !c.accepting {
-		return
-	}
-	if c.health.monitor.GetFactor() == 1 { // it keeps its part of the reserve, but draws no further redirects
-		shares := &c.cluster.ownShares
-		reserve := (shares[ledger.PriorityResume] - shares[ledger.PriorityCrowd]) * c.self.EgressRate
-		report.ReserveFree = max(c.ledger.ScaleFree(report.ReserveFree), min(report.ReserveFree, reserve))
+	if c.health.monitor.GetFactor() == 1 || !c.accepting {
 		return
 	}
 	report.ReserveFree, report.ServedWait = c.ledger.ScaleFree(report.ReserveFree), 0

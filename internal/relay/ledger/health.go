@@ -30,7 +30,7 @@ func (l *Ledger) scaleHeadroom(priority Priority, count, rate float64) float64 {
 func (l *Ledger) GetHealthEvidence() healthscore.Evidence {
 	evidence := healthscore.Evidence{
 		Cores: l.resources.GetCores(), NeededCores: l.resources.GetNeededCores(l.getLoad()),
-		CoreLimit: l.resources.GetCoreLimit(), IsShortOfCPU: l.isShortOfCPU, HasCollapsed: l.hasCollapsed(), HasLoad: l.GetReserved() > 0,
+		IsShortOfCPU: l.isShortOfCPU, HasCollapsed: l.hasCollapsed(), HasLoad: l.GetReserved() > 0,
 		ClientCount: l.GetTotal(KindViewer, KindHLS, KindSeller).Count,
 	}
 	if l.link.cutAt.Equal(l.observedAt) {

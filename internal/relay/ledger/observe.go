@@ -13,6 +13,8 @@ const TickInterval = 250 * time.Millisecond
 const (
 	// maxWriteLag is how long a segment may wait for its turn before sessions count as late. A full link needs 1 s.
 	maxWriteLag = 1250 * time.Millisecond
+	// With fullLinkShare of the link reserved, a short backlog is enough for maxWriteLag.
+	fullLinkShare = 0.85
 	// maxTickDelay beyond TickInterval means that the whole process is behind schedule.
 	maxTickDelay = 400 * time.Millisecond
 	// The process counts on minOwnCoreShare of its cores, even if its limit falls below what transcodes hold.
@@ -65,14 +67,17 @@ func (l *Ledger) Observe(now time.Time, evidence *Evidence) Estimates {
 	if childCores := l.totals[KindTranscode].Cores; childCores > 0 {
 		sample.CoreLimit = min(sample.CoreLimit, max(l.coreLimit-childCores, minOwnCoreShare*sample.CoreLimit))
 	}
-	condition := l.resources.Observe(sample, measuredLoad, l.isLate || isTickLate)
+	// Resumes that catch up on a full link make writes late too. Shedding them would only fill the others' reserves.
+	isLinkTheCause := l.GetReserved() > fullLinkShare*l.link.rate && l.resources.HasSpareCores(sample)
+	mayLackCPU := l.isLate && !isLinkTheCause
+	condition := l.resources.Observe(sample, measuredLoad, mayLackCPU || isTickLate)
 	estimates := Estimates{
 		Usage: l.resources.GetUsage(l.getLoad()), Cores: l.resources.GetCores(),
 		IntakeCores: l.resources.GetCoresForElasticWork(), RefusalCores: l.resources.GetSustainableCores(),
 	}
 	l.intake.observe(evidence.Resources, estimates.IntakeCores)
 
-	l.isShortOfCPU = condition == resource.Starved && (l.isLate || estimates.Usage.CPU > 1)
+	l.isShortOfCPU = condition == resource.Starved && (mayLackCPU || estimates.Usage.CPU > 1)
 	viewers := l.GetViewerTotal()
 	estimates.LinkRate = l.link.observe(now, &linkEvidence{
 		Delivery: evidence.Delivery, isIsolated: evidence.IsIsolated, isVoid: isTickLate || l.isShortOfCPU,
