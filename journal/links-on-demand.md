@@ -47,5 +47,6 @@ The cores are those of whole processes over 29 s, one run each, on a machine tha
 with the rest of the process come to 0.03 cores. At the 1 ms that was measured earlier, the 60 standing links are 0.06 cores. In the simulated fleet the largest
 stream had four viewers for each edge, so it was gathered. A sale adds two links in use to each edge, at its own holders.
 
-The full fleet did not run as processes. 1,600 relays did not become ready on 12 shared cores, and 420 on 8 stayed overloaded. In the latter, unsteady relays
+The full fleet did not run as processes. 1,600 relays did not become ready on 12 shared cores, nor within 90 s on 32 idle ones. There the central relays used 0.03 to 0.05 cores
+each, which proves nothing on a saturated machine. 420 on 8 cores stayed overloaded. In the latter, unsteady relays
 dialled new witnesses every 2 s, 60,000 links in all, which sustained the overload. That needs relays that share processors.

@@ -99,7 +99,7 @@ Real processes, on a shared 32-core machine. The limits are a reach of 0.90, and
 Six further runs of the product, and four of the variants below, on another machine were void, with 19 to 40% of its CPU stolen. Shorter and earlier runs on 6 to 10 busy cores had a reach as low as 0.17.
 Where that was traced, the edges' CPU limit had queued the newcomers.
 
-**`swipe-feed` still misses its reach by 1 to 2 points.** Nobody is refused; segments are late. The burst of all sellers needs over half a second on the site's link, and
+**`swipe-feed` then missed its reach by 1 to 2 points.** Nobody was refused; segments were late. The burst of all sellers needs over half a second on the site's link, and
 overflows its queue about 400 times in each second. Two changes were tried against that, in one valid run each:
 
 | Change | Deterministic: reach, site bits | Real processes |
@@ -107,5 +107,32 @@ overflows its queue about 400 times in each second. Two changes were tried again
 | Read the links every 20 ms after any delivery | Not modelled | 0.880, 0.379 |
 | Pull the higher renditions in parts from 6 / 3 / 1 viewers | 0.860, 0.354 → 0.880, 0.360 / 0.890, 0.373 / 0.897, 0.382 | 0.798, 0.540 from 6 viewers, together with the first row |
 
-Neither is kept. What is left to try is pacing each parent to its share of the link, in the order of viewers for each byte across all of its subscribers.
-The queue would then form in the process, where it can be ordered.
+Neither was kept at first, and the CPU was blamed for the runs near 0.80. That was wrong for most of them.
+
+## Passing `swipe-feed`
+
+The deterministic simulator, which has no CPU limit, fell into the same state. The hold for a sudden loss counted all releases of 3 s, which with such sessions is an edge's whole load.
+One queued viewer anywhere made every edge withhold that. The gathering targets then looked full, viewers scattered, and the queue sustained itself.
+
+| Change | Deterministic: reach, site bits | Real processes, 12 shared cores, 30 s |
+| --- | --- | --- |
+| Before | 0.865, 0.352 | 0.794, 0.498 |
+| The hold leaves out the turnover | The same | 0.888, 0.365 |
+| Prefetch from 10 / 6 viewers | 0.880, 0.358 / 0.887, 0.365 | 0.918, 0.373 from 6 |
+| Prefetch from 5 / 3 viewers, on any link | 0.889, 0.369 / 0.895, 0.374 | |
+| From 5, and gather by the rendition, not by a lingering status | 0.889, 0.357 | |
+| Edges serve the lower renditions first; not kept | At most 0.004 more reach | |
+| Weights smoothed over 30 s, not 10; not kept | 0.011 less reach, 0.008 fewer bits | |
+
+Pacing each parent to its share was not built. It needs the link's rate, which the estimate put at 3,000 of a true 4,500 Mbit/s here, and it removes the bursts that the estimate needs.
+A prefetch gives the same order without a rate: the popular copies are at the edges first.
+
+| Whole runs on real processes | Seed | Reach | Site bits | Verdict |
+| --- | --- | --- | --- | --- |
+| efa1db13, 16 cores of an idle machine | 505, 507 | 0.908, 0.905 | 0.371, 0.370 | Passed |
+| Prefetch from 8, 12 shared cores | 505 | 0.901 | 0.365 | Passed |
+| The same, before gathering by the rendition | 505, 506, 507 | 0.901, 0.856, 0.907 | 0.381, 0.449, 0.369 | Failed, failed, passed; the first two queued viewers |
+| efa1db13, 12 cores with 21% stolen | 506 | 0.485 | 0.653 | Failed |
+| 12 regions, the same with 9% stolen and 10% idle | 505 | 0.502 | 0.798 | Failed |
+
+The run needs about 5 cores on average, and more in each second's burst. A host that is 80% busy still queues newcomers.

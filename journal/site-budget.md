@@ -87,6 +87,6 @@ Two runs of `push-surge` on 6 busy cores failed on reach (0.68 and 0.93 in the f
 
 ## Left
 
-- Where the copies alone exceed the link, it cycles between saturation and shedding, and viewers miss segments. Routes that move between parents add duplicates, which no reservation covers.
+- [A later entry](site-shortage.md) replaces the limits and the shedding for copies.
 - A declared rate was run under load only in the simulator. On real processes, 10 Mbit/s admitted 20 of 60 viewers, who took 8.4.
 - The edges' own gates (`isLinkFull`, `acceptsStreams`, `cutOff`) remain for backhauls and cuts, which the budget does not see.

@@ -2,6 +2,7 @@ package live
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/vokalo-live/vokalo/internal/link"
@@ -34,16 +35,23 @@ func (s *Server) GetOutsideRates() map[string]float64 {
 	return rates
 }
 
-// EndLeastWatched ends subscriptions of relays outside the site whose rates add up to about excessRate, those with the
-// fewest viewers for each byte first. It spares those of over maxAudience viewers, and returns how many it has ended.
+// EndLeastWatched ends subscriptions of relays outside the site whose rates add up to about excessRate, from the lowest
+// Rank up, and returns their count. It spares those of over maxAudience viewers. Unless that is +Inf, it also spares
+// the popular ones of its most watched stream, since other parents may have a long tail left.
 func (s *Server) EndLeastWatched(excessRate, maxAudience float64) (endedCount int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, each := range s.listCopiesLocked() {
-		if each.audience > maxAudience || 2*excessRate < each.rate {
+	copies, highestAudience := s.listCopiesLocked(), 0
+	for _, each := range copies {
+		highestAudience = max(highestAudience, each.stream.GetRemoteAudience())
+	}
+	for _, each := range copies {
+		isMostWatched := each.stream.GetRemoteAudience() >= highestAudience && IsPopular(each.Audience)
+		isSpared := float64(each.Audience) > maxAudience || isMostWatched && !math.IsInf(maxAudience, 1)
+		if isSpared || 2*excessRate < each.Rate {
 			continue
 		}
-		excessRate -= each.rate
+		excessRate -= each.Rate
 		endedCount++
 		each.peer.link.Send(wire.Reservation{ID: each.id, Answer: wire.AnswerEnded})
 		s.removeLocked(each.subscriber)
@@ -54,7 +62,7 @@ func (s *Server) EndLeastWatched(excessRate, maxAudience float64) (endedCount in
 // outsideCopy is a subscription whose media crosses the site's link.
 type outsideCopy struct {
 	*subscriber
-	audience, rate float64
+	Rank
 }
 
 // listCopiesLocked returns the least watched first. It leaves out the relays of the previous release, which would only
@@ -69,12 +77,12 @@ func (s *Server) listCopiesLocked() (copies []outsideCopy) {
 			rate := each.outsideRate
 			each.stream.mutex.Unlock()
 			if rate > 0 {
-				copies = append(copies, outsideCopy{each, float64(each.subscription.audience.Load()), float64(rate)})
+				copies = append(copies, outsideCopy{each, Rank{int(each.subscription.audience.Load()), float64(rate)}})
 			}
 		}
 	}
 	slices.SortFunc(copies, func(a, b outsideCopy) int {
-		return cmp.Or(cmp.Compare(a.audience/a.rate, b.audience/b.rate), compareSerials(b.subscriber, a.subscriber))
+		return cmp.Or(CompareRanks(b.Rank, a.Rank), compareSerials(b.subscriber, a.subscriber))
 	})
 	return copies
 }

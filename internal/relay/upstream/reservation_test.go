@@ -194,7 +194,7 @@ func TestParentsEndTheLeastWatchedStreamsOnPunctualLinks(t *testing.T) {
 		}
 		n.run(2 * chunkDuration)
 		for _, parent := range v.listRankedParents() {
-			parent.server.EndLeastWatched(excessRate, 4)
+			parent.server.EndLeastWatched(excessRate, 10_000)
 		}
 		n.run(2 * minShedTime)
 	}

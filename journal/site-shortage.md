@@ -1,0 +1,80 @@
+# A site's link that is shorter than the copies
+
+**Problem.** With [the budget](site-budget.md), a link below the edges' copies still cycled between saturation and shedding. Halving it for 12 s cost 126,313 missed
+segments, and the sale had most of the gaps. Without any fault, a link at 64% of the need dropped 151 admitted viewers.
+[Shared links](../docs/shared-links.md#a-shortage-falls-on-the-least-watched) describes the result. Figures are from the deterministic simulator, one run each, unless they say otherwise.
+
+## A newcomer's copy, or an admitted viewer's
+
+Each doubling of a copy's audience raised its limit by 2%, and the limit followed the load. Any audience of four thus passed for ever, and the link sat at 100%.
+
+| Design | Commit | 900 Mbit/s: reach in 52 to 61 s; misses; dropped | 700 Mbit/s |
+| --- | --- | --- | --- |
+| A sale's copies pass, and the long tail's end | 5ea4d899 | 0.932; 169; 0 | 0.942; 5,290; 151 |
+| One limit holds for every audience; chosen | efa1db13 | 0.912; 0; 0 | 0.626; 231; 0 |
+
+This is a real trade-off: at 700 Mbit/s, thousands wait for the sale so that 151 viewers keep their streams. Existing sessions rank above newcomers, so the second is kept.
+Moving the long tail's viewers to edges that carry the same renditions would serve both. It was not built.
+
+## The link halves for 12 s
+
+`push-surge` at 1,100 Mbit/s, with about 13,000 viewers of the sale. Each row adds to the previous ones.
+
+| Change | Missed segments | Gaps and late segments of the sale |
+| --- | --- | --- |
+| Before: each edge ends 4 to 16% a second | 126,313 | 108,181 |
+| The parents end exactly the excess | 46,097 | 41,383 |
+| No direct pulls. They had taken about 240 of the 550 Mbit/s | 37,317 | 31,983 |
+| Act at once below three quarters, and spare crowds for 6 s | 15,326 | 12,837 |
+| Hold back the long tail on all links, after a wait of 550 ms / 250 ms | 13,871 / 4,434 | 10,792 / 2,073 |
+| The same, by links that stay blocked for 0.7 s; chosen | 2,879 | 350 |
+| The final code | 2,383 | 280 |
+
+A wait of 250 ms would also have held the long tail in every ordinary burst. Two other seeds had 2,500 and 4,600 for the sale at the row before the last, so the last digits mean little.
+The other misses are those of the viewers whose copies ended.
+
+## What went wrong on the way
+
+| Symptom | Cause and remedy |
+| --- | --- |
+| On real TCP, a link at a third never counted as saturated | Its losses silenced the subscribers as a cut does. A link that delivers 10 to 75% for 2.5 s is now slow, not cut |
+| A link that was 90% used ended copies after a failover | A second of queue and 92% of the rate were too eager. It takes 2 s and 97% |
+| On a host with 13% steal, single parents ended half of their copies | After a pause they went by their own subscribers alone. Those must now find other sources late too |
+| Edges left parents that were silent for 0.6 s on a full link | A link that was opened during the queue took it for its own delay, and so proved the path clear |
+| Copies returned beyond their limit | Each hint reopened a share that its reports did not include yet |
+| Limiting copies by the sent rate instead of the reserved one | No fewer misses, and less reach. Not kept |
+
+## Displaced viewers
+
+Seven of 15 edges are killed and return after 8 s, behind a link of 300 Mbit/s. The displaced crept up to 97% of it, and the returning copies overflowed it.
+
+| Variant | Seeds with a miss of an undisturbed viewer | 8% killed at 1,400 Mbit/s: dropped, in three seeds |
+| --- | --- | --- |
+| Before | 3 of 6, with up to 27; another build had 671 | |
+| Resumes stop at a queue share of 76 and 79%, not 80 and 85% | 4 of 8, with up to 9 | 105 to 119 |
+| The copies count at their peak of 20 s | 1 of 6, with 1 | 135 to 251 |
+| Both; chosen | 0 of 8; later builds had 2 and 7 in one seed each | 161 to 277 |
+
+The viewers that nothing has touched were put first, at the cost of about 100 more displaced viewers in the queue. `region-loss` has the same reach with both.
+
+## The sweep
+
+As in [the budget's](site-budget.md#the-sweep): reach in 52 to 61 s, missed segments and dropped sessions, at b0d08db7. The copies need about 1,100 Mbit/s.
+
+| Site link, Mbit/s | No fault | 8% of the edges killed |
+| --- | --- | --- |
+| 4,000 | 0.981; 0; 0 | 0.922; 0; 0 |
+| 2,500 | 0.937; 0; 0 | 0.871; 0; 8 |
+| 1,800 | 0.916; 0; 0 | 0.854; 256; 140 |
+| 1,400 | 0.917; 0; 0 | 0.853; 406; 266 |
+| 1,100 | 0.896; 0; 0 | 0.836; 842; 248 |
+| 900 | 0.842; 0; 0 | 0.825; 2; 4 |
+| 700 | 0.813; 2,456; 0 | 0.717; 2,000; 16 |
+| 550 | 0.587; 1,938; 164 | 0.627; 2,282; 325 |
+
+No point collapses. A kill in a full cluster queues displaced viewers, which counts as dropped. At 700 and 550 Mbit/s the long tail overshoots the link in the first 5 s, before
+any evidence exists; at 700 the link then stays full, with a queue share of 0.8 that ends nothing, and the long tail keeps missing segments. That does not end within 10 s.
+A kill of 26% at 2,500 Mbit/s queues 2,473 viewers. This sweep has no point on real processes.
+
+On real processes, `slow-site-link-delays-most-watched.py` cost the most watched stream up to 24 segments before, and up to 1 to 14 in seven runs of the steps above. Its
+connections are silent for over 3 s after the link falls to a third, which no order of sending can repair.
