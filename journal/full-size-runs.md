@@ -121,7 +121,7 @@ The launches no longer waited: 140 were recorded 4 s after the opening, on hosts
 
 ## Evacuating at the first shortage
 
-The first run suggested that a starved relay should hand off everyone at once. Commit VARIANT does so for a relay with 500 clients. It was tried on 16 edges with 940 viewers each,
+The first run suggested that a starved relay should hand off everyone at once. Commit c650ab94 does so for a relay with 500 clients. It was tried on 16 edges with 940 viewers each,
 on shared cores, by moving relays to one core beside a busy loop for 7 s.
 
 | Starved | Misses when only the excess moves | When everyone moves |
