@@ -112,7 +112,7 @@ The launches no longer waited: 140 were recorded 4 s after the opening, on hosts
 
 | Finding | Evidence | State |
 | --- | --- | --- |
-| **A full link passes for a shortage of CPU, and that spreads** | 599 of 600 edges were penalised. Of 1,788 verdicts that the CPU supply had fallen, 520 were on hosts with under 10% of steal time and over 20% idle; the first run had 15 of 153. One such edge was filled to its resume limit, wrote 1.33 s late, and shed 17% of its viewers onto other full reserves | The cause is inferred from the logs, and was not reproduced |
+| **A full link passes for a shortage of CPU, and that spreads** | 599 of 600 edges were penalised. Of 1,788 verdicts that the CPU supply had fallen, 520 were on hosts with under 10% of steal time and over 20% idle; the first run had 15 of 153. One such edge was filled to its resume limit, wrote 1.33 s late, and shed 17% of its viewers onto other full reserves | The cause is inferred from the logs, and was not reproduced. Late writes on a full link are now no shortage while the host has idle cores; that has only a unit test |
 | Penalties withheld a fifth to a quarter of the edges | Their limits summed to 2,240 to 2,630 MB/s of 3,155 from 116 s until the fall. The autoscaler made up for it until its quota ended, which is the excess of node-seconds | Follows from the first |
 | A slow host stays saturated by its clients' reconnects | Four hosts opened 4 to 6 times the usual connections, had under 5% idle, and overflowed the laboratory's UDP buffers. Viewers that began at their edges had half of the misses from 160 to 190 s | Partly the laboratory's: its viewers share a host with their edges |
 | Edges had 10% of their limits free beside a queue of 500,000 | From 92 to 104 s | Not traced; probably the holds after failures |
@@ -133,5 +133,5 @@ It helps one relay, and makes a shared shortage worse. It was reverted, and the 
 
 ## What stands in the way
 
-Both runs were void, so the target has not been shown on hosts as they come. A relay must first tell a full link from a lack of CPU, and shed without overloading its peers.
+Both runs were void, so the target has not been shown on hosts as they come. The next run must show that a relay tells a full link from a lack of CPU, and sheds without overloading its peers.
 One host that loses 60% of its CPU for 100 s also has about enough viewers to void a run alone. Viewers on hosts of their own would avoid that, and cost more hosts.
