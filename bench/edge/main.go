@@ -28,6 +28,7 @@ type options struct {
 	viewerCount, streamCount int
 	runCount, mtu            int
 	firstCore, coreCount     int
+	cores                    []int // the allowed ones from firstCore on
 	duration, partDuration   time.Duration
 	srsWriteInterval         time.Duration
 	joinRates, srsPath       string
@@ -64,13 +65,19 @@ func main() {
 	flag.DurationVar(&o.srsWriteInterval, "srs-interval", 0, "parts: SRS's mw_latency; 0 is its lowest delay")
 	flag.StringVar(&o.caseNames, "cases", "", "browser: the cases to run, as printed, or joins; separated by commas (default: all)")
 	flag.Parse()
+	for core, isAllowed := range allowedCores {
+		if isAllowed && core >= o.firstCore {
+			o.cores = append(o.cores, core)
+		}
+	}
 
 	var err error
 	switch {
 	case modes[*mode] == nil:
 		err = fmt.Errorf("-mode is %q, expected cpu, parts, memory, joins, delay, overload, storm, browser, clips or rewind", *mode)
-	case o.coreCount <= serverCoreCount || o.firstCore < 0 || o.firstCore+o.coreCount > len(allowedCores) || slices.Contains(allowedCores[o.firstCore:][:o.coreCount], false):
-		err = fmt.Errorf("-cores is %d from %d, expected at least %d consecutive ones of the %d in this process's affinity", o.coreCount, o.firstCore, serverCoreCount+1, runtime.NumCPU())
+	case o.coreCount <= serverCoreCount || len(o.cores) < o.coreCount:
+		const format = "-cores is %d from %d, expected at least %d of the %d in this process's affinity"
+		err = fmt.Errorf(format, o.coreCount, o.firstCore, serverCoreCount+1, runtime.NumCPU())
 	case o.runCount < 1 || o.streamCount < 1 || len(o.listTransports()) == 0:
 		err = errors.New("-runs and -streams must be positive, and -transport must be plain, tls or both")
 	case *mode == "browser" && (o.streamCount > 1 || o.hls):

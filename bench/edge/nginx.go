@@ -16,7 +16,6 @@ import (
 	"os"
 	"os/exec"
 	"strconv"
-	"strings"
 	"syscall"
 	"text/template"
 	"time"
@@ -145,7 +144,7 @@ func (t *testbed) startNginx(ctx context.Context, s setup) (*server, error) {
 	usesFiles := t.staticFiles || s.usesHLS
 	var settings bytes.Buffer
 	err = template.Must(template.New("").Parse(nginxTemplate)).Execute(&settings, map[string]any{
-		"WorkerCount": s.coreCount, "AffinityMask": strings.Repeat("1", s.coreCount) + strings.Repeat("0", t.firstCore),
+		"WorkerCount": s.coreCount, "AffinityMask": formatCoreMask(t.cores[:s.coreCount]),
 		"Directory": directory, "Upstream": upstream.Addr(), "Address": nginx.address,
 		"Secure": s.secure, "Certificate": t.certificatePath, "StaticFiles": usesFiles, "HTTP2": s.usesHTTP2,
 	})

@@ -11,6 +11,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"math/big"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -77,7 +78,7 @@ func newTestbed(o options) (t *testbed, err error) {
 		os.WriteFile("/proc/sys/net/ipv4/ip_local_port_range", []byte("32768 65535"), 0),
 		// A whole segment fits the receive window, so it is transmitted on the server's time and not on the client's.
 		setReceiveBufferSize(1<<20),
-		exec.Command("taskset", "-a", "-c", "-p", formatCores(o.firstCore+serverCoreCount, o.coreCount-serverCoreCount), strconv.Itoa(os.Getpid())).Run(),
+		exec.Command("taskset", "-a", "-c", "-p", formatCores(o.cores[serverCoreCount:o.coreCount]), strconv.Itoa(os.Getpid())).Run(),
 	); err != nil {
 		return nil, fmt.Errorf("configure the namespace and the CPU affinity: %w", err)
 	}
@@ -94,7 +95,18 @@ func setReceiveBufferSize(size int) error {
 	return os.WriteFile("/proc/sys/net/ipv4/tcp_rmem", fmt.Appendf(nil, "4096 %d %d", size, 4*size), 0)
 }
 
-func formatCores(first, count int) string { return fmt.Sprintf("%d-%d", first, first+count-1) }
+func formatCores(cores []int) string {
+	return strings.ReplaceAll(strings.Trim(fmt.Sprint(cores), "[]"), " ", ",")
+}
+
+// formatCoreMask returns cores as binary digits, with core 0 last.
+func formatCoreMask(cores []int) string {
+	var mask big.Int
+	for _, core := range cores {
+		mask.SetBit(&mask, core, 1)
+	}
+	return mask.Text(2)
+}
 
 func (t *testbed) createCertificate() error {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
@@ -125,7 +137,7 @@ func (t *testbed) attachLink(s setup, rates network.Rates) (network.Link, error)
 
 // pinCommand moves command to the server's cores, from which Go then takes its number of processors.
 func (t *testbed) pinCommand(command *exec.Cmd, coreCount int) (err error) {
-	command.Args = append([]string{"taskset", "-c", formatCores(t.firstCore, coreCount), command.Path}, command.Args[1:]...)
+	command.Args = append([]string{"taskset", "-c", formatCores(t.cores[:coreCount]), command.Path}, command.Args[1:]...)
 	command.Env = slices.DeleteFunc(command.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "GOMAXPROCS=") })
 	command.Path, err = exec.LookPath("taskset")
 	return err
