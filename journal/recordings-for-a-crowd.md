@@ -23,12 +23,17 @@ The ledger has no entry for each player. It measures their sum, to tell their CP
 
 **A wrong guess.** The cost of a response was taken for the limit, and lowering it admitted nobody more. The reported load lagged the CPU time by half a second, so the model inflated its costs during the very seconds in which the crowd arrived.
 
-**Bursts.** 300 of 3,000 live viewers rewound on a link that live segments hold for 0.7 s of each second. No live viewer missed a segment, and 33 rewinders stalled: the pacer kept only 0.1 s of unused time, so it had little to send when the link was free. It now keeps 1 s.
+**Bursts.** 300 of 3,000 live viewers rewound on a link that live segments hold for 0.7 s of each second. No live viewer missed a segment, and 33 rewinders stalled: the pacer kept only 0.1 s of unused time, so it had little to send when the link was free. It now keeps 1 s, and in two runs nobody stalled.
+
+With that pacer and a busier machine, the clip cost 107 to 122 µs, and nginx 93 to 99. Two runs finished all 3,000, and the first refused 433 newcomers. The margin is thin while the crowd arrives, since
+connections and buffer fills are then counted into the cost of a response. Letting a newcomer's playlist wait for a tick or two is untried.
 
 ## The tree
 
 An edge reads through the central relay that a hash of the segment's run names, on the link protocol, so the checksum and the token's check at the hall are unchanged. The clip's 20 segments left the halls 20 times.
 The check for a deletion composes: each level starts its call after the request has arrived. A parent that refuses for the site's link must not be bypassed, so that refusal is distinct from every other failure.
+MP4 files at first read the halls outside that budget: five downloads cost live viewers 200 segments on a 30 Mbit/s site link. Reading them through the parent would evict its clips, so an edge asks it only for the bytes of the link. Nobody then missed one.
+An edge that reaches no central relay in time still reads the halls without that budget.
 Playlists are still built at each relay from the halls, at most twice a second.
 
 ## A playlist of 24 hours

@@ -78,7 +78,8 @@ func newTestbed(o options) (t *testbed, err error) {
 		os.WriteFile("/proc/sys/net/ipv4/ip_local_port_range", []byte("32768 65535"), 0),
 		// A whole segment fits the receive window, so it is transmitted on the server's time and not on the client's.
 		setReceiveBufferSize(1<<20),
-		exec.Command("taskset", "-a", "-c", "-p", formatCores(o.cores[serverCoreCount:o.coreCount]), strconv.Itoa(os.Getpid())).Run(),
+		exec.Command("taskset", "-a", "-c", "-p", formatCores(o.cores[serverCoreCount:o.coreCount]),
+			strconv.Itoa(os.Getpid())).Run(),
 	); err != nil {
 		return nil, fmt.Errorf("configure the namespace and the CPU affinity: %w", err)
 	}
@@ -137,7 +138,8 @@ func (t *testbed) attachLink(s setup, rates network.Rates) (network.Link, error)
 
 // pinCommand moves command to the server's cores, from which Go then takes its number of processors.
 func (t *testbed) pinCommand(command *exec.Cmd, coreCount int) (err error) {
-	command.Args = append([]string{"taskset", "-c", formatCores(t.cores[:coreCount]), command.Path}, command.Args[1:]...)
+	command.Args = append([]string{"taskset", "-c", formatCores(t.cores[:coreCount]), command.Path},
+		command.Args[1:]...)
 	command.Env = slices.DeleteFunc(command.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "GOMAXPROCS=") })
 	command.Path, err = exec.LookPath("taskset")
 	return err

@@ -23,6 +23,8 @@ type CachedRequest struct {
 	Rendition uint8            `json:"rendition"`
 	// IsCheck asks only whether the segment's epoch is still stored.
 	IsCheck bool `json:"check,omitempty"`
+	// HallReadSize, unless 0, asks only for that many wire bytes of the site's link, for a read of the halls.
+	HallReadSize uint32 `json:"hall_read_size,omitempty"`
 }
 
 // ErrSiteLinkFull is a parent's refusal of a read that must not be repeated at the halls.

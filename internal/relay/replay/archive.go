@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/origin/history"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
@@ -32,6 +33,8 @@ type archive struct {
 	stream string
 	shards []storedShard // by ascending firstEpoch; empty while the relay has no view
 	reads  *readLimiter
+	// awaitSiteLink is Server.awaitSiteLink.
+	awaitSiteLink func(ctx context.Context, key segmentKey, wireSize int) error
 
 	lowestEpoch uint32 // a listing may leave out the epochs below it
 	payloadSize int    // of the last payload that was read, or 0
@@ -171,7 +174,14 @@ func (a *archive) readRange(ctx context.Context, r selection, withPayloads bool,
 			batchSize, renditions = a.reads.getBatchSize(segmentSize), 1<<r.rendition
 		}
 		last = min(first+segment.Sequence(batchSize)-1, r.last)
-		sets, err := a.reads.runRead(ctx, int(last-first+1)*segmentSize, func() ([]segment.Set, error) {
+		size := int(last-first+1) * segmentSize
+		if withPayloads {
+			if err := a.awaitSiteLink(ctx, segmentKey{a.stream, first, r.rendition},
+				budget.GetWireSize(size)); err != nil {
+				return err
+			}
+		}
+		sets, err := a.reads.runRead(ctx, size, func() ([]segment.Set, error) {
 			return a.readBatch(ctx, first, last, renditions)
 		})
 		if err != nil {

@@ -21,6 +21,8 @@ const (
 	parentReadTimeout  = 2 * time.Second
 	// A parent waits for up to childTurnTimeout for the site's link, and as long for its own.
 	childTurnTimeout = 600 * time.Millisecond
+	// maxHallReadSize is above a batch of the largest payloads.
+	maxHallReadSize = 64 << 20
 	// parentRunLength consecutive segments have one parent, so a long recording is spread over all central relays.
 	parentRunLength = 64
 )
@@ -108,11 +110,24 @@ func (s *Server) readFromParent(ctx context.Context, key segmentKey) (*segment.S
 	return &sets[0][0], nil
 }
 
+// awaitSiteLink returns when a parent has charged wireSize bytes, which this relay is about to read from the halls, to
+// the site's link, or when there is no parent that answers.
+func (s *Server) awaitSiteLink(ctx context.Context, key segmentKey, wireSize int) error {
+	request := key.newRequest(false)
+	request.HallReadSize = uint32(wireSize)
+	for source := s.findParent(key); source != nil && ctx.Err() == nil; source = s.findParent(key) {
+		if _, err := source.readCached(ctx, request); err == nil { // a refusal has taken childTurnTimeout
+			break
+		}
+	}
+	return ctx.Err()
+}
+
 // ServeChild answers another relay's reads of recordings until conn fails.
 func (s *Server) ServeChild(conn *link.Conn) { history.ServeCached(conn, s.readForChild) }
 
 // readForChild implements history.CachedReader. Children share the capacity of this relay's own players. Beyond it
-// they read the halls, which takes as much of the site's link.
+// they read the halls, after awaitSiteLink.
 func (s *Server) readForChild(ctx context.Context, request history.CachedRequest) (*segment.Segment, error) {
 	key := segmentKey{request.Stream, request.Sequence, int(request.Rendition)}
 	right, err := s.Keys.VerifyReplayRequest(request.Token, key.stream)
@@ -127,11 +142,13 @@ func (s *Server) readForChild(ctx context.Context, request history.CachedRequest
 	}
 	siteTurn, cancel := context.WithTimeout(ctx, childTurnTimeout)
 	defer cancel()
-	if s.childReads.awaitTurn(siteTurn, initialResponseSize) != nil {
+	if s.childReads.awaitTurn(siteTurn, int(min(request.HallReadSize, maxHallReadSize))) != nil {
 		return nil, history.ErrSiteLinkFull
-	} else if s.GetSpareRate() < minRate {
+	} else if request.HallReadSize > 0 || s.GetSpareRate() < minRate {
 		return nil, nil
 	}
+	s.childReads.addDebt(initialResponseSize) // until the size is known
+	defer s.childReads.addDebt(-initialResponseSize)
 	cached, err := s.fetchSegment(ctx, key)
 	if refusal, isRefusal := errors.AsType[*wire.Refusal](err); isRefusal && refusal.Code == wire.CodeNotFound {
 		return nil, nil
@@ -139,9 +156,9 @@ func (s *Server) readForChild(ctx context.Context, request history.CachedRequest
 		return nil, err
 	}
 	wireSize := budget.GetWireSize(len(cached.Payload))
-	s.childReads.addDebt(wireSize - initialResponseSize)
 	if s.players.awaitTurn(ctx, wireSize, childTurnTimeout) != nil {
 		return nil, nil
 	}
+	s.childReads.addDebt(wireSize)
 	return cached.Segment, nil
 }

@@ -247,7 +247,16 @@ func TestChildDoesNotReadTheHallsAroundAFullSiteLink(t *testing.T) {
 		edge.fetchShared(t, edge.token, "/1/0/0.m4s", http.StatusOK) // on credit
 		edge.fetchShared(t, edge.token, "/1/0/1.m4s", http.StatusServiceUnavailable)
 		edge.fetchShared(t, edge.token, "/1/0/0.m4s", http.StatusOK)
-		central.Ledger.(*testLedger).limit.Store(1e9)
+		readCount := source.readCount
+		time.AfterFunc(time.Minute, func() {
+			source.mutex.Lock()
+			defer source.mutex.Unlock()
+			if source.readCount > readCount+1 { // the header of the first segment
+				t.Errorf("a download has read %d segments", source.readCount-readCount)
+			}
+			central.Ledger.(*testLedger).limit.Store(1e9)
+		})
+		edge.fetchShared(t, edge.token, "/1/"+FileName, http.StatusOK)
 		edge.fetchShared(t, edge.token, "/1/0/1.m4s", http.StatusOK)
 	})
 }

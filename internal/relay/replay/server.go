@@ -160,7 +160,10 @@ func newRefusal(code, format string, arguments ...any) *wire.Refusal {
 }
 
 func (s *Server) newArchive(stream string) *archive {
-	return &archive{stream: stream, shards: s.listShards(stream), reads: s.reads, timelineEpochs: map[uint32]bool{}}
+	return &archive{
+		stream: stream, shards: s.listShards(stream), reads: s.reads, awaitSiteLink: s.awaitSiteLink,
+		timelineEpochs: map[uint32]bool{},
+	}
 }
 
 // newHandler holds one of slots during serve. If slots is nil, the exchange has no archive: its reads are shared,

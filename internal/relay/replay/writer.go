@@ -109,7 +109,7 @@ func (w *pacedWriter) extendDeadline() {
 func (w *pacedWriter) Write(data []byte) (size int, err error) {
 	s := w.server
 	for size < len(data) {
-		s.limiter.SetRate(max(s.GetSpareRate(), minRate))
+		s.limiter.SetRate(max(min(s.GetSpareRate(), s.Ledger.GetChildReplayRate()), minRate))
 		piece := data[size:min(len(data), size+min(s.limiter.GetBatchSize(), maxPieceSize))]
 		if err := w.chargePiece(len(piece)); err != nil {
 			return size, err
