@@ -27,7 +27,7 @@ The deterministic simulator, with the 16 relays of `displaced_test.go`. Seeds 1 
 | A region is killed, 850 viewers, who fit | 128 and 29 lowered | 0 and 0, and no miss |
 | The same with 920 | 139 and 130 | 54 and 0, and no miss |
 
-With real processes on 8 cores, `cloud-reclaim` failed with the first version (3 lowered, no miss), and passed after the fix for small streams below. One run each, seed 511. `region-loss` passed in its one run, with seed 502.
+With real processes on 8 cores, `cloud-reclaim` failed with the first version (3 lowered, no miss), and passed after the fix for small streams below. One run each, seed 511. `region-loss` passed in its one run, with seed 502. On c5baa096, `cloud-reclaim`, `hall-loss` and `push-surge` passed in one run each.
 
 ## Misses and drops by the share of edges lost
 
