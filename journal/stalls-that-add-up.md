@@ -35,7 +35,12 @@ Each row adds to the one above. Targets such as `most_subscribers` differ betwee
 | Hot streams stay subscribed | | 7, 11, 13, 14: 0, 74, 492, 7 | |
 | Prompt heartbeats, and probes in place of the failover statistics | | 7, 11, 13, 14: 0, 0, 295, 5 | Full, 1, 2, 3: 28, 0, 0 |
 | 7e99dde9 | | | 62 s, 4 and 7 to 11: 3, 0, 0, 0, 0, 0. Six more were void, with up to half of the CPU stolen |
-| f89078d6 | | 1 to 4, 7, 11, 13, 14: 0, 0, 0, 4, 0, 0, 0, 215 | RESULTS |
+| f89078d6 | | 1 to 4, 7, 11, 13, 14: 0, 0, 0, 4, 0, 0, 0, 215 | Full, 1: 8. Just before it, 504: 0 |
+| A collapsed relay's viewers are lowered although it answers probes | | | Full, 2, 3: 6, 1 |
+| No false claim of a shared fault, and a pause counts once in an age (d17783ef) | | 13, 17: 119, 0 | **Full, 504, 1, 2, 3, 4: all 0.** Reach 0.902 to 0.925 |
+
+The real runs had 8 cores of a busy machine, but for those of 7e99dde9. In the last row's seed 1, central-1 was not among the paused parents. It was in each earlier failure of that seed, in the traced ones with the sale's seller on it.
+`split-ownership` (seed 105, at 22805286) and `repeated-failures` (seed 1, at 49694622) passed. `starved` met every check twice, but both runs were void: on 8 cores the load generator stalled for 1.4 and 1.6 s in the surge.
 
 **What is left** is a lack of capacity. When nine or ten edges fail within 7 s, every reserve and margin is full. Viewers that accept no lower rendition then search in vain, and return to the edge that paused,
 or crowd onto the one penalized edge that is running. A third stall on their path, of a parent or of the sale's gateway, then costs a segment. All traced misses fell between 44 and 53 s.
