@@ -23,6 +23,7 @@ func TestClientSpreadsInstancesOverHosts(t *testing.T) {
 	large, largeServer := startHost(t, 3, "secret")
 	client, err := NewClient([]string{smallServer.URL, largeServer.URL + "/"}, "secret", signTestToken)
 	requireNoError(t, err)
+	client.hosts.slowListTime = time.Hour // the choice must not depend on this machine's speed
 	requireInstances(t, client)
 	for _, id := range []string{"a", "a", "b", "c", "d", "b"} {
 		requireNoError(t, client.Launch(t.Context(), id))
@@ -62,6 +63,7 @@ func TestLaunchAvoidsHostThatIsDown(t *testing.T) {
 	defer failingServer.Close()
 	client, err := NewClient([]string{failingServer.URL, healthyServer.URL}, "secret", signTestToken)
 	requireNoError(t, err)
+	client.hosts.slowListTime = time.Hour // the choice must not depend on this machine's speed
 	isDown.Store(true)
 	requireNoError(t, errors.Join(client.Launch(t.Context(), "a"), client.Launch(t.Context(), "b")))
 	requireInstances(t, healthy, Instance{"a", Booting}, Instance{"b", Booting})
@@ -112,8 +114,8 @@ func TestHostThatHangsDelaysOnlyItsOwnCalls(t *testing.T) {
 func TestLaunchesPreferHostsThatListPromptly(t *testing.T) {
 	now := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 	table := newHostTable(4)
-	table.finishList(0, nil, nil, slowListTime)
-	table.startList(1, now.Add(-slowListTime))
+	table.finishList(0, nil, nil, table.slowListTime)
+	table.startList(1, now.Add(-table.slowListTime))
 	table.finishList(2, nil, errors.New("down"), 0)
 	table.finishList(3, []Instance{{"a", Running}}, nil, 0)
 	refusedHosts := map[int]bool{}

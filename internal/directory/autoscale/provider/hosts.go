@@ -8,12 +8,14 @@ import (
 	"time"
 )
 
-// slowListTime is the duration of a list from which its host gets launches only after the other hosts.
-const slowListTime = time.Second
+const defaultSlowListTime = time.Second
 
 // hostTable is what a Client remembers of its hosts, so that a launch needs no request but its own.
 // Its methods are safe for concurrent use.
 type hostTable struct {
+	// slowListTime is the duration of a list from which its host gets launches only after the other hosts.
+	slowListTime time.Duration
+
 	mutex sync.Mutex
 	hosts []hostState
 }
@@ -30,7 +32,7 @@ type hostState struct {
 }
 
 func newHostTable(hostCount int) *hostTable {
-	table := &hostTable{hosts: make([]hostState, hostCount)}
+	table := &hostTable{slowListTime: defaultSlowListTime, hosts: make([]hostState, hostCount)}
 	for hostIndex := range table.hosts {
 		table.hosts[hostIndex].launches = map[string]bool{}
 	}
@@ -42,7 +44,7 @@ func (h *hostState) hasInstance(id string) bool {
 }
 
 // getRank orders the hosts for a launch at now: the prompt ones first, and then by their number of instances.
-func (h *hostState) getRank(now time.Time) []int {
+func (h *hostState) getRank(now time.Time, slowListTime time.Duration) []int {
 	isListLate := !h.listStartedAt.IsZero() && now.Sub(h.listStartedAt) >= slowListTime
 	slowness := 0
 	if h.wasSlow || isListLate {
@@ -70,7 +72,7 @@ func (t *hostTable) finishList(hostIndex int, instances []Instance, err error, d
 	defer t.mutex.Unlock()
 	host := &t.hosts[hostIndex]
 	host.listStartedAt = time.Time{}
-	host.hasListResult, host.isDown, host.wasSlow = true, err != nil, duration >= slowListTime
+	host.hasListResult, host.isDown, host.wasSlow = true, err != nil, duration >= t.slowListTime
 	if err == nil {
 		host.listed = instances
 		maps.DeleteFunc(host.launches, func(id string, _ bool) bool {
@@ -97,15 +99,16 @@ func (t *hostTable) findOwners(id string) (hostIndexes []int) {
 func (t *hostTable) assignHost(id string, refusedHosts map[int]bool, now time.Time) (hostIndex int, isRepeat bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	best := -1
+	best, bestRank := -1, []int(nil)
 	for hostIndex := range t.hosts {
 		host := &t.hosts[hostIndex]
 		if host.hasInstance(id) {
 			return hostIndex, true
 		}
 		isCandidate := !host.isDown && !refusedHosts[hostIndex]
-		if isCandidate && (best < 0 || slices.Compare(host.getRank(now), t.hosts[best].getRank(now)) < 0) {
-			best = hostIndex
+		rank := host.getRank(now, t.slowListTime)
+		if isCandidate && (best < 0 || slices.Compare(rank, bestRank) < 0) {
+			best, bestRank = hostIndex, rank
 		}
 	}
 	if best >= 0 {
