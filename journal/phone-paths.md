@@ -92,8 +92,10 @@ data has been acknowledged, which the TLS handshake provides.
 | Before, and the first two steps, side by side; 506 | 16 cores each, on a busy host | 0.755, 0.762 | 0.65, 4.7; 0.58, 3.8 | 38%, 13% | Both void: stalls of 4 s |
 | The first two steps and the seller's BBR; 506 | 32 idle cores | 0.826 | 0.369, 1.53 | 2.2% | Failed |
 | With the rest; 506 | 13 cores | 0.840 | 0.358, 1.44 | 1.5% | Void: a stall of 0.28 s |
+| The final code; 1 | 14 cores | 0.855 | 0.340, 1.40 | 1.9% | Failed |
 
-In the rows after the first, reach was 0.993, the part delay 0.90 to 0.93 s at p99, and no session was dropped.
+In the rows after the first, reach was 0.993 or more, the part delay 0.90 to 0.93 s at p99, and no session was dropped.
+`auction` and `slow-edge` passed once each with these changes. `browser-crowd` was not run.
 
 **The limit on p95 cannot be met.** HLS players on the poor path are 4.6% of the joins, and need five round trips and 50 KB at 2 Mbit/s, which is 1.1 s. That leaves 0.4% for all others, and
 29% of the native ones there take over 1 s too, since one lost packet or one redirect is enough.
