@@ -130,6 +130,10 @@ A prefetch gives the same order without a rate: the popular copies are at the ed
 | Whole runs on real processes | Seed | Reach | Site bits | Verdict |
 | --- | --- | --- | --- | --- |
 | efa1db13, 16 cores of an idle machine | 505, 507 | 0.908, 0.905 | 0.371, 0.370 | Passed |
+| After cb4bad0b, 16 shared cores | 506 | 0.904 | 0.364 | Passed |
+| 12 regions and no site limit, the same | 505 | 0.913 | 0.566 | Passed |
+| After b0d08db7, 10 shared cores | 506 | 0.827 | 0.401 | Failed, with queued viewers |
+| 12 regions, the same with 20% idle | 505 | 0.459 | 0.719 | Failed |
 | Prefetch from 8, 12 shared cores | 505 | 0.901 | 0.365 | Passed |
 | The same, before gathering by the rendition | 505, 506, 507 | 0.901, 0.856, 0.907 | 0.381, 0.449, 0.369 | Failed, failed, passed; the first two queued viewers |
 | efa1db13, 12 cores with 21% stolen | 506 | 0.485 | 0.653 | Failed |

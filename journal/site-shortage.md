@@ -78,3 +78,15 @@ A kill of 26% at 2,500 Mbit/s queues 2,473 viewers. This sweep has no point on r
 
 On real processes, `slow-site-link-delays-most-watched.py` cost the most watched stream up to 24 segments before, and up to 1 to 14 in seven runs of the steps above. Its
 connections are silent for over 3 s after the link falls to a third, which no order of sending can repair.
+
+## Scenarios on real processes
+
+One run each. Those of 0001eadc followed on the same machine.
+
+| Scenario | Build, cores | Result |
+| --- | --- | --- |
+| `flash-sale`, whole | efa1db13, 32 | Passes, with goodput 1.011 and 0.996. 0001eadc, cut to 170 s: 0.982 and 0.997 |
+| `miss-storm` | efa1db13, 32 | Passes |
+| `hot-region` | efa1db13, 8 | Passes, with reach 0.833 and 0.998 |
+| `push-surge`, seeds 502 and 503; seed 501 | efa1db13, 12; after b0d08db7, 10 | Passes |
+| `site-uplink` | About b0d08db7, 8 | Passes. An earlier run, of efa1db13, was void with 13% steal, and missed 51,505 segments |
