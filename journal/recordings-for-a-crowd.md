@@ -26,7 +26,7 @@ The ledger has no entry for each player. It measures their sum, to tell their CP
 **Bursts.** 300 of 3,000 live viewers rewound on a link that live segments hold for 0.7 s of each second. No live viewer missed a segment, and 33 rewinders stalled: the pacer kept only 0.1 s of unused time, so it had little to send when the link was free. It now keeps 1 s, and in two runs nobody stalled.
 
 With that pacer and a busier machine, the clip cost 107 to 122 µs, and nginx 93 to 99. Two runs finished all 3,000, and the first refused 433 newcomers. The margin is thin while the crowd arrives, since
-connections and buffer fills are then counted into the cost of a response. Letting a newcomer's playlist wait for a tick or two is untried.
+connections and buffer fills are then counted into the cost of a response. A newcomer's playlist now waits up to 3 s for capacity. One run with that finished all 3,000 at 86 µs, on a quieter machine, where nobody had to wait; its gain is therefore not measured.
 
 ## The tree
 

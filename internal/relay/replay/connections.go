@@ -2,14 +2,20 @@ package replay
 
 import (
 	"strings"
+	"time"
 
 	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/relay/delivery"
+	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 	"github.com/vokalo-live/vokalo/internal/segment"
 )
 
 // connectionsPerPlayer allows for those of players that are paused or have lately left.
 const connectionsPerPlayer = 2
+
+// newcomerTimeout is how long a playlist waits for capacity. While a crowd connects and fills its buffers, the ledger
+// overestimates the cost of a player, and most stock players do not retry.
+const newcomerTimeout = 3 * time.Second
 
 // ServePlayer answers x if its connection has an admitted player, and reports whether it does. Such a request is
 // limited by that admission, and not by the budget for newcomers. It needs the lock of x's worker, and does not block.
@@ -63,7 +69,12 @@ func (e *exchange) admitPlaylist(bitrate uint64) error {
 		share = 1
 	}
 	rate := float64(budget.GetWireSize(int(bitrate / 8)))
-	return e.admitPlayer(func(players *playerTable, p *player) error { return players.admitPlaylist(p, rate, share) })
+	admit := func(players *playerTable, p *player) error { return players.admitPlaylist(p, rate, share) }
+	for deadline := time.Now().Add(newcomerTimeout); ; time.Sleep(ledger.TickInterval) {
+		if err := e.admitPlayer(admit); err == nil || e.Context().Err() != nil || time.Now().After(deadline) {
+			return err
+		}
+	}
 }
 
 func (e *exchange) admitSegment(stored *segment.Segment) error {

@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -89,5 +90,18 @@ func TestConnectionOfAProxyCountsAsItsPlayers(t *testing.T) {
 			t.Errorf("9000 segments took %v, expected 90 s at the limit", time.Since(start))
 		}
 		time.Sleep(10 * time.Minute)
+	})
+}
+
+func TestPlaylistWaitsBrieflyForCapacity(t *testing.T) {
+	source := newPagedHall(t, 10)
+	synctest.Test(t, func(t *testing.T) {
+		server := newTestServer(t, 1e9, source)
+		defer time.Sleep(time.Hour) // until the server's timers have run
+		ledger := server.Ledger.(*testLedger)
+		ledger.limit.Store(0)
+		server.fetchShared(t, server.token, "/show-1/"+PlaylistName, http.StatusServiceUnavailable)
+		time.AfterFunc(newcomerTimeout/2, func() { ledger.limit.Store(1e9) })
+		server.fetchShared(t, server.token, "/show-1/"+PlaylistName, http.StatusOK)
 	})
 }
