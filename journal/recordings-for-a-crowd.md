@@ -32,7 +32,7 @@ connections and buffer fills are then counted into the cost of a response. A new
 
 An edge reads through the central relay that a hash of the segment's run names, on the link protocol, so the checksum and the token's check at the hall are unchanged. The clip's 20 segments left the halls 20 times.
 The check for a deletion composes: each level starts its call after the request has arrived. A parent that refuses for the site's link must not be bypassed, so that refusal is distinct from every other failure.
-MP4 files at first read the halls outside that budget: five downloads cost live viewers 200 segments on a 30 Mbit/s site link. Reading them through the parent would evict its clips, so an edge asks it only for the bytes of the link. Nobody then missed one.
+MP4 files at first read the halls outside that budget: five downloads cost live viewers 200 segments on a 30 Mbit/s site link. Reading them through the parent would evict its clips, so an edge asks it only for the bytes of the link. Nobody missed one in two runs after that, and 9 were missed in another. That is not traced; the estimate of an undeclared link may be too high until it queues.
 An edge that reaches no central relay in time still reads the halls without that budget.
 Playlists are still built at each relay from the halls, at most twice a second.
 
