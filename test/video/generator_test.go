@@ -106,6 +106,7 @@ func startTappedCluster(t *testing.T) (*testCluster, *tap) {
 			if relay.PublicListen == "" {
 				return
 			}
+			relay.WHIPListen = "" // its port is that of resumeOffset
 			public := netip.MustParseAddrPort(relay.PublicListen)
 			getAddress := func(offset uint16) string { return netip.AddrPortFrom(public.Addr(), public.Port()+offset).String() }
 			relay.ResumeListen = getAddress(tappedResumeOffset)
