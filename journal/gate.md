@@ -41,3 +41,23 @@ The fault cases took 506 and 514 s. The video tests were then the longest step, 
 
 The signatures matched no seed in these runs. Seeds 59, 148 and 192 failed with other violations, and each was a real bug, now fixed. Seeds 70, 116, 175 and 196 each failed on one commit
 and pass since, without a trace to their cause. At about one failure in 100 seeds, more such bugs remain. A long series is the next check.
+
+## Tests that need a full cluster
+
+`TestNativePlayerShowsTheQueue` failed once in CI: its browser was admitted. Three copies on two cores repeated that in 2 of 12 runs. The test took one report for proof of a full cluster, but
+capacity returns when a seller leaves its edge, when the site link's estimate rises, and when the CPU that the starting browser took comes back.
+
+| Change | Result |
+| --- | --- |
+| Wait until no relay has had free capacity for 5 s | Timed out in 3 of 46 runs of a CDN test: a parent's reservation came and went, and its hold kept the rest from the queue |
+| Wait until a queue has stood for 5 s, in which viewers and limits have not grown | Kept. The CDN's tests then allow three joins that a relay admits, where they allowed none |
+| Test clusters run at nice -10, above browsers and encoders | Kept. With the first wait, 24 of 24 runs of the queue's test passed, three at a time on two cores |
+
+The fault cases' nodes keep the default priority, since several cases starve them on purpose.
+
+## One launcher for the fault cases
+
+Seven Python harnesses and four cases started clusters in their own ways. `test/faults/launcher.py` replaced them, for 880 fewer lines in those files and 300 new ones. The areas keep their
+clients, node names and request timeouts, so no case's timing changed. The first run found that the cloud relays' keys were no longer issued. One case asked for debug logs by a variable
+that the launcher did not read, and would have passed without checking anything; a search for removed variables found it. The JavaScript cases still have their own launcher, and the two
+independent checkers are still two.

@@ -1,0 +1,25 @@
+# The leader's work follows what changed
+
+**Problem.** The next target has 1,600 relays and 100,000 sellers. At half of that, with five replica processes on 8 cores of a busy machine, `BenchmarkFleet` had the
+leader's mutex held 71 to 84% of the time. The status took 0.9 to 2.9 s at p99, and an open 0.3 to 1.1 s.
+
+The guess was the sums of the stream reports. The profile put them second. Of about 32 s of CPU under the mutex in 95 s, `PlanShows` took 12, the sums 7, and the status's
+count of streams 6. Each made four or five lookups by name for every stream, once or twice a second, although almost no stream had changed.
+
+| Change, each on top of the last | Mutex held: surge, steady, new leader | Status p99 | Open p99 |
+| --- | --- | --- | --- |
+| Before | 71, 84, 82% | 0.88, 1.05, 2.86 s | 0.31, 0.27, 1.10 s |
+| `PlanShows` examines only streams whose record, input or speed has changed, or that wait for a timer. The status counts only those that are not simply live. The simulated parents also began to report subscriptions, which spares the leader a full rebalance | 30, 27, 33% | 0.08, 0.07, 0.05 s | 0.30, 0.19, 0.08 s |
+| A node's report keeps a pointer to each stream's total | 23, 19, 25% | 0.05, 0.04, 0.05 s | 0.11, 0.04, 0.05 s |
+
+Each row is one run, at a load average of 50 to 120, so the rows are not alternating measurements. The pointers made the two remaining scans dearer, for the streams with a large
+fan-out and the hot ones: 3.6 s in 92. Both now read a set that the sums maintain. That step was not measured by itself.
+
+| Option | Verdict |
+| --- | --- |
+| Re-examine each settled stream every 10 s, and track no changes | An operator's end would wait that long for its event |
+| A log of changed streams in the state | Chosen. A leader that falls behind the log, or gets a snapshot, scans all streams once. A seeded test compares every plan with that of a full scan, and fails if any of three sources of changes is left out |
+| The totals under a mutex of their own | Grants, maintenance and shows read them together with the state, so they would take both |
+| Totals as a plain map of pointers | An index of a missing name would compile and panic, so the map is behind `Get` |
+
+Outside the mutex, the largest cost is decoding the heartbeats' JSON, at a sixth of the leader's CPU.
