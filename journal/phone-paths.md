@@ -64,6 +64,9 @@ A live stream leaves its path idle, so the kernel's delivery rate is mostly a lo
 | Padding as a probe | Not built. It costs the edge's link during a sale, and delays parts on the path that it tests |
 | 2.5 times a rate that the sender limited, 0.8 of another, three times in a row | **Chosen.** Of the poor path's native segments, 0.5% were of the highest rendition, which it cannot carry |
 
+That rule alone kept viewers low for ever on an unlimited path of 100 ms when the next rendition had ten times the bitrate. The next one is now also tried after 12 s without a late write. Counting only samples that the sender limited left 2 of 6 viewers low.
+`phone-crowd` was not run with this: its poor path will try the highest rendition more often.
+
 The poor path reaches the middle rendition and then usually steps down again, since reads that wait for a retransmission count against it. Staying there would add goodput and late parts.
 
 An HLS player first rose by the rate within its responses alone. At 2 Mbit/s it chose 1.2, and then needed 1.0 to 1.1 s for each segment with its two requests, so it drifted behind without ever seeing a slow read.

@@ -51,7 +51,7 @@ func newWatchCommand() *cobra.Command {
 	flags.StringSliceVar(&options.Entries, "relay", nil, "base URLs of entry relays, such as http://127.0.0.1:8080")
 	flags.StringSliceVar(&options.BackupEntries, "backup-relay", nil, "base URL to try when no entry relay answers")
 	flags.StringVar(&options.Rendition, "rendition", "", "name of the rendition (default: the highest)")
-	flags.BoolVar(&options.AcceptLower, "accept-lower", false, "start at a lower rendition if that avoids the queue")
+	flags.BoolVar(&options.AcceptLower, "accept-lower", false, "start at a lower rendition if that avoids the queue, and step down on a slow path")
 	flags.BoolVar(&options.Parts, "parts", false, "receive, print and write each part as it is captured, about a second sooner than whole segments")
 	flags.StringVar(&options.Token, "token", "", "playback token, if the cluster requires one")
 	flags.StringVarP(&outputPath, "output", "o", "", "write the payloads to this file, or to standard output with -")

@@ -18,6 +18,9 @@ const (
 	senderLimitedGain = 2.5
 	// pathSampleCount consecutive samples must show a rate, since acknowledgments that arrive together inflate one.
 	pathSampleCount = 3
+	// No sample can show a rendition that is far above the present one. So after trialSampleCount samples without a late
+	// write, the next one is tried. The viewer steps down if its path does not carry that.
+	trialSampleCount = 12
 )
 
 // pathLimit is the highest bitrate that a viewer's path has been shown to carry. It never falls: only the viewer may
@@ -26,6 +29,8 @@ type pathLimit struct {
 	maxBitrate float64
 	// samples holds the usable bitrates of the latest measurements, oldest first.
 	samples [pathSampleCount]float32
+	// spareCount is that of the samples since the ceiling last rose or a write was late.
+	spareCount int
 }
 
 // newPathLimit returns the limit of a new connection, which delivers its first segment in slow start.
@@ -41,13 +46,18 @@ func (l *pathLimit) addSample(path delivery.Path) {
 	if path.IsSenderLimited {
 		gain = senderLimitedGain
 	}
+	l.spareCount++
 	copy(l.samples[:], l.samples[1:])
 	l.samples[pathSampleCount-1] = float32(8 * path.DeliveryRate * gain)
 	l.maxBitrate = max(l.maxBitrate, float64(slices.Min(l.samples[:])))
 }
 
-// findCeiling returns the highest rendition up to preferred that the path carries or that is at most current.
+// findCeiling returns the highest rendition up to preferred that the path carries, that is at most current, or whose
+// trial is due.
 func (l *pathLimit) findCeiling(renditions []segment.Rendition, preferred, current int) int {
+	if l.spareCount >= trialSampleCount {
+		current++
+	}
 	ceiling := preferred
 	for l.maxBitrate > 0 && ceiling > current && float64(renditions[ceiling].Bitrate) > l.maxBitrate {
 		ceiling--
@@ -73,12 +83,15 @@ func (s *Session) reviewPath(now time.Time) {
 		return
 	}
 	s.pathLimit.addSample(s.connection.MeasurePath())
+	if now.Sub(s.lateAt) < lateWriteInterval {
+		s.pathLimit.spareCount = 0
+	}
 	ceiling := s.pathLimit.findCeiling(renditions, s.preferred, s.requested)
 	if ceiling == s.requested {
 		return
 	}
 	cost := s.entry.Reprice(computeRates(renditions, s.hasParts), s.rendition, ceiling)
 	if s.core.Admission.TryChange(now, s.entry, cost, ledger.PriorityLastResort) {
-		s.requested = ceiling
+		s.requested, s.pathLimit.spareCount = ceiling, 0
 	}
 }
