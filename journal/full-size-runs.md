@@ -135,3 +135,11 @@ It helps one relay, and makes a shared shortage worse. It was reverted, and the 
 
 Both runs were void, so the target has not been shown on hosts as they come. The next run must show that a relay tells a full link from a lack of CPU, and sheds without overloading its peers.
 One host that loses 60% of its CPU for 100 s also has about enough viewers to void a run alone. Viewers on hosts of their own would avoid that, and cost more hosts.
+
+## Question of the third run
+
+In the second run, full links passed for a shortage of CPU, and 599 of 600 edges were penalised. The fix, 4089b56a, has only a unit test, and one machine cannot hold the fleet in which the loop spread.
+Is the loop gone at full size, and what breaks promises now?
+
+One run of `full-scale.yaml` on 463e1270, with seed 7351 and the second run's layout, on hosts that are not selected. The result counts whatever it is.
+The loop is present if verdicts of a fallen CPU supply are again common on hosts with under 10% of steal time and over 20% idle: 520 of 1,788 in the second run, 15 of 153 in the first.
