@@ -131,11 +131,6 @@ on shared cores, by moving relays to one core beside a busy loop for 7 s.
 
 It helps one relay, and makes a shared shortage worse. It was reverted, and the second run shows how likely a shared shortage is.
 
-## What stands in the way
-
-Both runs were void, so the target has not been shown on hosts as they come. The next run must show that a relay tells a full link from a lack of CPU, and sheds without overloading its peers.
-One host that loses 60% of its CPU for 100 s also has about enough viewers to void a run alone. Viewers on hosts of their own would avoid that, and cost more hosts.
-
 ## Question of the third run
 
 In the second run, full links passed for a shortage of CPU, and 599 of 600 edges were penalised. The fix, 4089b56a, has only a unit test, and one machine cannot hold the fleet in which the loop spread.
@@ -143,3 +138,64 @@ Is the loop gone at full size, and what breaks promises now?
 
 One run of `full-scale.yaml` on 463e1270, with seed 7351 and the second run's layout, on hosts that are not selected. The result counts whatever it is.
 The loop is present if verdicts of a fallen CPU supply are again common on hosts with under 10% of steal time and over 20% idle: 520 of 1,788 in the second run, 15 of 153 in the first.
+
+## Third run, on 463e1270
+
+**Seed 7351 was void, and would have failed: the directory had no stable leader from 74 s to the end.** No cloud relay was launched, at most 7,695 of 40,000 sellers were on air,
+and 410,000 to 500,000 viewers queued from 90 s until the fall. The second run's loop did not appear, under conditions that do not prove it gone.
+
+Stalls excused 0.0178 of the viewer-seconds, and with them 3.25 million misses and 56,535 drops. Beyond those, 1,185,174 segments were missed against 340 million on time, 15,430 sessions were lowered and 7,774 dropped.
+Goodput was 0.718 and 0.575, reach 0.794, the acknowledged share 0.22 where 0.97 is required, and the join answer's p99 7.1 s. At most 1.78 million viewers were on at once.
+No acknowledged segment was lost, and none was out of order. It cost 192 core-hours.
+
+| From 70 to 210 s, unless stated | First run | Second | Third |
+| --- | --- | --- | --- |
+| Edge hosts that lost a quarter of their CPU for 10 s, of 100 | 11 | 64 | 64 |
+| Steal time of the edge hosts | 4.5% | 13% | 14% |
+| Steal time of the two directory hosts | 4.6% | 6% | 24% |
+| Share of the edge hosts' seconds that were quiet: under 10% of steal time and over 20% idle, over 3 s | 88% | 58% | 52% |
+| Edges' verdicts of a fallen CPU supply, in the whole run | 153 | 1,788 | 1,332 |
+| Those on a quiet host | 15 | 520 | 21 |
+| Edges penalised, of 600, in the whole run | 99 | 599 | 438 |
+| Handoffs in the whole run, millions | 0.99 | 3.73 | 0.68 |
+| Changes of the directory's leader in the whole run | 1 | 1 | 79 |
+
+### Is the loop gone?
+
+On edge hosts as noisy as the second run's, verdicts on quiet hosts fell from 29% to 1.6%. Penalties peaked at 90 to 100 s and then declined; in the second run they rose again from 170 s.
+The remaining penalties follow the hosts: 390 of the 438 edges were on hosts that lost a quarter of their CPU for 10 s.
+
+But the edges ran without a stable directory, without cloud relays and with a fifth of the sellers. In the second run most verdicts on quiet hosts came after 170 s, with the cloud relays up, and this run never reached that state.
+
+### Where the time goes
+
+Neither 98% admitted (limit 42 s) nor 98% at their rendition (limit 67 s) was reached. There is no table of phases: no cloud relay existed, and the directory's samples of the nodes end at 71 s.
+A segment arrives after 0.41 s at the median, and 2.04 s at p99. The wait including the queue is 125 s at p99.
+
+| Hosts, from 70 to 210 s | Computing | Kernel | Waiting for disk | Stolen | Idle | A quarter stolen for 10 s | Cores of the nodes; cores' worth waiting to run |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 100 with edges and viewers | 16% | 34% | 0% | 14% | 37% | 64 hosts | 155; 257 |
+| 11 with central relays | 10% | 24% | 0% | 9% | 57% | 4 | 14; 11 |
+| 8 with origins (disks 14% busy) | 5% | 11% | 0.6% | 20% | 63% | 7 | 5.4; 3.7 |
+| 2 with the directory (disks 2% busy) | 37% | 19% | 0% | 24% | 20% | 2 | 7.2; 5.6 |
+
+The laboratory took 93 cores for clients and 108 for batching packets. The edges took 155 cores, against 95 in the second run; that was not profiled.
+
+### Causes
+
+| Finding | Evidence | State |
+| --- | --- | --- |
+| **The sellers' surge overloads a leader on a slow host** | The leader needs about 3 cores for the surge in all three runs. This time its host had 33 to 42% of steal time. At 73 s, requests for grants and Raft messages timed out, and at 74 s it transferred the leadership | From the logs; not reproduced. Of the directory's code, only the autoscaler has changed since the second run |
+| **The directory does not recover** | 79 leaders followed, for 3.1 s at the median and 6.9 s at most. That continued after the viewers had left, and from 260 to 280 s with only 4 and 8% of steal time. Replicas grew to 1.6 to 2.8 GB, against at most 0.65 GB before. Relays logged 1.08 million queued sellers' attempts, against 439 | Inferred, without a profile: about 30,000 waiting sellers retry, and overload each new leader. Each relay bounds its calls at 512, and the node API has no bound on opens in progress. Raft shares its listener, and followers forget a leader after 0.8 s |
+| The transfer to a replica that more nodes reach fires under overload | It began the first change, and was attempted 26 times, often by a replica that had already been replaced | Most changes were ordinary elections, so removing it would probably not suffice |
+| No cloud relay is launched | The only launches, 143 at 114 s, were cancelled before they were recorded | Follows from the short terms. It explains the queue, and with it most of the lost goodput and reach |
+| Misses are at edges on starved hosts | Of 4.4 million segments that were not on time, excused ones included, 99% were at edges, 46% while the edge's host was under 10% idle, and 31% on three hosts. One edge at penalty level 6 still failed 2,200 segments a second, 20 s later | The first run's slow evacuation, now with a full fleet and no cloud relay to move to. 31% were at relays on quiet hosts and were not traced; the viewers' own hosts may be the cause |
+| Sessions are lowered and dropped | In the eight examples read, the viewer had lost its connection to an edge, and was lowered or queued when it resumed | Not traced further. The failover reserve was probably used up |
+
+## What stands in the way
+
+All three runs were void, so the target has not been shown on hosts as they come.
+
+1. The directory must keep a leader while more sellers ask for grants than it can serve. That should be reproducible on one machine, with a seller surge and a leader that is short of CPU.
+2. The fix of the loop still needs a run in which the cloud relays boot.
+3. One host that loses 60% of its CPU for 100 s has about enough viewers to void a run alone. Viewers on hosts of their own would avoid that, and cost more hosts.
