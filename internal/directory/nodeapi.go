@@ -32,11 +32,15 @@ func (s *server) newNodeHandler() http.Handler {
 	mux.Handle("/v1/", s.requireRole(s.requireAdminToken(requireDefinedInput(routes, routes)), topology.RoleDirectory))
 	mux.Handle("POST "+protocol.PathHeartbeat,
 		s.requireRole(s.callers.recordCalls(adaptNodeCall(s, (*term).handleHeartbeat)), topology.RoleRelay, topology.RoleOrigin))
-	mux.Handle("POST "+protocol.PathOpen, s.requireRole(adaptNodeCall(s, (*term).handleOpen), topology.RoleRelay))
-	mux.Handle("POST "+protocol.PathRenew, s.requireRole(adaptNodeCall(s, (*term).handleRenew), topology.RoleRelay))
+	var sellerCalls callGate
+	for path, handler := range map[string]http.Handler{
+		protocol.PathOpen:       adaptSellerCall(s, &sellerCalls, (*term).handleOpen),
+		protocol.PathRenew:      adaptSellerCall(s, &sellerCalls, (*term).handleRenew),
+		protocol.PathCheckToken: adaptSellerCall(s, &sellerCalls, (*term).handleTokenCheck),
+	} {
+		mux.Handle("POST "+path, s.requireRole(handler, topology.RoleRelay))
+	}
 	mux.Handle("POST "+protocol.PathDrain, s.requireRole(adaptNodeCall(s, (*term).handleDrain), topology.RoleRelay))
-	mux.Handle("POST "+protocol.PathCheckToken,
-		s.requireRole(adaptNodeCall(s, (*term).handleTokenCheck), topology.RoleRelay))
 	mux.HandleFunc("POST "+protocol.PathEnroll, s.serveEnroll)
 	return mux
 }
