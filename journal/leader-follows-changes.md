@@ -23,3 +23,19 @@ fan-out and the hot ones: 3.6 s in 92. Both now read a set that the sums maintai
 | Totals as a plain map of pointers | An index of a missing name would compile and panic, so the map is behind `Get` |
 
 Outside the mutex, the largest cost is decoding the heartbeats' JSON, at a sixth of the leader's CPU.
+
+At the whole size, with all of these and the bound below, the mutex is still held 36 to 46% of the time; [Performance](../docs/performance.md) has the run. It was not profiled. At half the size
+the largest parts left were the sums, the samples of load for each heartbeat, and the encoding of deltas. The first attempts at the whole size ended without a result: one ran out of file descriptors in the benchmark's proxies, and one timed out.
+
+## A backlog of sellers
+
+In [the third full-size run](full-size-runs.md) the leader changed 79 times once 30,000 sellers waited. `BenchmarkOpenBacklog` reproduces that on one machine: 640 relays, five replicas on two cores,
+and 30,000 sellers that give up an attempt after 1.5 s and retry after 1 s. Each open started at once, so thousands of signatures stood before Raft's goroutines.
+
+| Three runs of 30 s each, side by side on other cores | Sellers granted | New terms |
+| --- | --- | --- |
+| No bound | 161, 54, 143 | 9, 9, 11 |
+| At most 256 requests in progress, the newest waiter first | 30,000, 13,787, 605 | 0, 3, 8 |
+
+The bound helps, and **does not end the collapse**. What fills the CPU then was not profiled. The guess is the 12,000 requests a second that are read and abandoned, and the handshakes after each change of leader.
+A refusal in place of the wait was rejected by reading: a relay repeats a refused call after its next heartbeat, which is sooner than the seller's timeout. Untried: a backoff at the relays, and a listener of its own for Raft.
