@@ -18,7 +18,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
-	"github.com/vokalo-live/vokalo/internal/directory/admin/console"
+	"github.com/vokalo-live/vokalo/internal/directory/console"
 	"github.com/vokalo-live/vokalo/internal/lab/camera"
 	"github.com/vokalo-live/vokalo/internal/lab/cluster"
 	"github.com/vokalo-live/vokalo/internal/lab/cluster/network"

@@ -9,7 +9,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/directory/admin"
+	"github.com/vokalo-live/vokalo/client/admin"
 	"github.com/vokalo-live/vokalo/internal/directory/state"
 	"github.com/vokalo-live/vokalo/internal/relay/replay"
 	"github.com/vokalo-live/vokalo/internal/segment"

@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/vokalo-live/vokalo/client/admin"
 	"github.com/vokalo-live/vokalo/internal/auth"
-	"github.com/vokalo-live/vokalo/internal/directory/admin"
 	"github.com/vokalo-live/vokalo/internal/directory/leader"
 )
 

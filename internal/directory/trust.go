@@ -13,8 +13,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/vokalo-live/vokalo/client/admin"
 	"github.com/vokalo-live/vokalo/internal/auth"
-	"github.com/vokalo-live/vokalo/internal/directory/admin"
 	"github.com/vokalo-live/vokalo/internal/directory/leader"
 	"github.com/vokalo-live/vokalo/internal/directory/protocol"
 	"github.com/vokalo-live/vokalo/internal/directory/state"

@@ -6,7 +6,7 @@ import (
 	"io"
 	"strings"
 
-	"github.com/vokalo-live/vokalo/internal/directory/admin"
+	"github.com/vokalo-live/vokalo/client/admin"
 )
 
 // Tiers lists the keys of admin.Status.Tiers, from the viewers inwards.

@@ -5,7 +5,7 @@ import (
 	"io"
 	"strings"
 
-	"github.com/vokalo-live/vokalo/internal/directory/admin"
+	"github.com/vokalo-live/vokalo/client/admin"
 )
 
 // PrintIncidents prints one row per incident.

@@ -8,7 +8,7 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/directory/admin"
+	"github.com/vokalo-live/vokalo/client/admin"
 )
 
 const drainPollInterval = 500 * time.Millisecond
