@@ -39,6 +39,9 @@ type cluster struct {
 	// isInventoryPartial hides every instance from the planner, as a provider host that has never answered does.
 	isInventoryPartial bool
 
+	// isListPending withholds every list from the planner.
+	isListPending bool
+
 	// listingDelay is the age from which the provider lists an instance.
 	listingDelay time.Duration
 
@@ -152,8 +155,8 @@ func (c *cluster) countRelays(phase autoscale.Phase) (count int) {
 }
 
 func (c *cluster) getInventory() autoscale.Inventory {
-	if c.isInventoryPartial {
-		return autoscale.Inventory{IsPartial: true}
+	if c.isInventoryPartial || c.isListPending {
+		return autoscale.Inventory{IsPartial: c.isInventoryPartial}
 	}
 	instances := c.ledger.ListInstances()
 	for _, entry := range c.ledger.Entries() {

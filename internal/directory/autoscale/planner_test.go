@@ -322,6 +322,32 @@ func TestNewLeaderScalesWhileAProviderHostIsDown(t *testing.T) {
 	c.requireInstanceCount(0, 0)
 }
 
+func TestShortTermsLaunchOnceWithoutAListOrCompleteReports(t *testing.T) {
+	c := newCluster(t, reactive, makeBehavior(40, 40))
+	c.isListPending = true
+	for index := range edgeCount / 2 {
+		c.silent[fmt.Sprint("edge-", index)] = true
+	}
+	for range 10 {
+		c.changeLeader()
+		c.runFor(2, surgeDemand)
+		c.requireInstanceCount(14, 20) // the reporting edges lack 13 instances
+	}
+	if count := c.actionCounts[autoscale.Bar]; count > 0 {
+		t.Errorf("%d boots of earlier leaders were cancelled without a list", count)
+	}
+}
+
+func TestAdoptedInstanceMakesANewLeaderWaitForTheList(t *testing.T) {
+	c := newCluster(t, reactive, makeBehavior(40, 40))
+	c.isListPending = true
+	if err := c.state.Activate("manual-1", true); err != nil {
+		t.Fatal(err)
+	}
+	c.runFor(10, surgeDemand)
+	c.requireInstanceCount(0, 0)
+}
+
 func TestInstancesThatAreListedMinutesLateServeAndAreReturned(t *testing.T) {
 	c := newCluster(t, reactive, makeBehavior(40, 40, 60, 80))
 	c.listingDelay = 4 * time.Minute

@@ -7,6 +7,7 @@ package autoscale
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"time"
 )
@@ -110,6 +111,12 @@ type Observation struct {
 	Catalog Catalog
 	// IsUnconfirmed is true while the cluster may have had another directory, whose instances have no record in this one.
 	IsUnconfirmed bool
+}
+
+// mayHaveUnrecordedLaunches reports whether the quota may be in use by instances that this directory did not launch.
+func (o Observation) mayHaveUnrecordedLaunches() bool {
+	isAdopted := func(relay Relay) bool { return relay.Cloud && !IsLaunchedID(relay.ID) }
+	return o.IsUnconfirmed || slices.ContainsFunc(o.Relays, isAdopted)
 }
 
 // State is the replicated directory as the Controller uses it. Each mutating
