@@ -45,7 +45,8 @@ type Client struct {
 	preferred atomic.Int64 // index into urls
 }
 
-// NewClient returns a client for the replicas' admin URLs, such as "http://127.0.0.1:7400", and an admin token.
+// NewClient returns a client for the replicas' admin URLs, such as "http://127.0.0.1:7401", and a token. A call
+// that the token's scope does not permit gives an *Error with status 401 or 403.
 func NewClient(urls []string, token string) *Client {
 	return &Client{HTTPClient: &http.Client{}, urls: urls, token: token}
 }
@@ -86,15 +87,32 @@ func (c *Client) RemoveNode(ctx context.Context, id string) error {
 	return err
 }
 
+// StreamQuery selects among the open and queued streams. Its zero value is the first 1,000 by name.
+type StreamQuery struct {
+	Search string // keeps the names that contain it, in any case
+	// ByViewers puts the most watched streams first. It cannot be combined with After.
+	ByViewers bool
+	After     string // StreamPage.Next of the previous page
+	Limit     int
+}
+
+// QueryStreams returns one page of the streams that match query.
+func (c *Client) QueryStreams(ctx context.Context, query StreamQuery) (StreamPage, error) {
+	values := url.Values{"search": {query.Search}, "after": {query.After}, "limit": {strconv.Itoa(query.Limit)}}
+	if query.ByViewers {
+		values.Set("order", "viewers")
+	}
+	return callAPI[StreamPage](ctx, c, http.MethodGet, "/v1/streams?"+values.Encode(), nil)
+}
+
 // ListStreams returns up to limit open streams whose names sort after the given one.
 func (c *Client) ListStreams(ctx context.Context, after string, limit int) (StreamPage, error) {
-	query := url.Values{"after": {after}, "limit": {strconv.Itoa(limit)}}
-	return callAPI[StreamPage](ctx, c, http.MethodGet, "/v1/streams?"+query.Encode(), nil)
+	return c.QueryStreams(ctx, StreamQuery{After: after, Limit: limit})
 }
 
 // ListTopStreams returns the limit open streams with the most viewers, in descending order.
 func (c *Client) ListTopStreams(ctx context.Context, limit int) ([]Stream, error) {
-	page, err := callAPI[StreamPage](ctx, c, http.MethodGet, "/v1/streams?order=viewers&limit="+strconv.Itoa(limit), nil)
+	page, err := c.QueryStreams(ctx, StreamQuery{ByViewers: true, Limit: limit})
 	return page.Streams, err
 }
 

@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"net/http"
 	"net/url"
 	"slices"
@@ -48,6 +49,11 @@ func (h *History) SelectAfter(term uint64, index int) History {
 		first, _ = slices.BinarySearchFunc(h.Samples, index+1, func(sample Sample, index int) int { return cmp.Compare(sample.Index, index) })
 	}
 	return History{Term: h.Term, Samples: append([]Sample{}, h.Samples[first:]...)}
+}
+
+// GetHistory returns the samples after the one with index in term, or all if the leader has another term.
+func (c *Client) GetHistory(ctx context.Context, term uint64, index int) (History, error) {
+	return callAPI[History](ctx, c, http.MethodGet, fmt.Sprintf("/v1/history?term=%d&after=%d", term, index), nil)
 }
 
 // StreamRelay is one relay's share of a stream.

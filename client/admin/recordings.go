@@ -7,8 +7,6 @@ import (
 	"net/http"
 	"net/url"
 	"time"
-
-	"github.com/vokalo-live/vokalo/internal/segment"
 )
 
 // ClipRequest selects a clip by Start and End, or by Cue.
@@ -24,8 +22,8 @@ type ClipRequest struct {
 
 // Clip is a part of a show that outlives retention.
 type Clip struct {
-	ID   segment.Span `json:"id"`
-	Show uint32       `json:"show"`
+	ID   string `json:"id"` // such as "7.310-7.332"
+	Show uint32 `json:"show"`
 	// Start and End are the dates of its segments. Only the answer to a ClipRequest has them.
 	Start time.Time `json:"start,omitzero"`
 	End   time.Time `json:"end,omitzero"`
@@ -51,8 +49,8 @@ func (c *Client) CreateClip(ctx context.Context, name string, request ClipReques
 }
 
 // ReleaseClip returns a clip to retention.
-func (c *Client) ReleaseClip(ctx context.Context, name string, id segment.Span) (Recordings, error) {
-	return callAPI[Recordings](ctx, c, http.MethodDelete, formatStreamPath(name)+"/clips/"+id.String(), nil)
+func (c *Client) ReleaseClip(ctx context.Context, name string, id string) (Recordings, error) {
+	return callAPI[Recordings](ctx, c, http.MethodDelete, formatStreamPath(name)+"/clips/"+url.PathEscape(id), nil)
 }
 
 // ListRecordings returns a stream's exceptions to retention.

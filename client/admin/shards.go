@@ -4,15 +4,22 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
-
-	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 // Shards is the shard table, and the progress of its growth.
 type Shards struct {
-	topology.ShardTable
+	Count int `json:"count"`
+	// Additions describe the last shards, in order. The cluster was created with the others.
+	Additions []ShardAddition `json:"additions,omitempty"`
 	// TargetCount exceeds Count while a requested shard lacks a live origin in either hall.
 	TargetCount int `json:"target_count"`
+}
+
+// ShardAddition is a shard that was added to a running cluster.
+type ShardAddition struct {
+	// FirstEpoch is the first that the shard stores of the streams in Groups.
+	FirstEpoch uint32 `json:"first_epoch"`
+	Groups     []int  `json:"groups"` // ascending
 }
 
 // ShardGrowth is the body of PUT /v1/shards.

@@ -1,23 +1,18 @@
-// Package admin defines the directory's JSON admin API (docs/admin-api.md) and its Go client. Rates are wire bytes per
-// second.
 package admin
 
 import (
 	"fmt"
 	"strings"
 	"time"
-
-	"github.com/vokalo-live/vokalo/internal/directory/autoscale"
-	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 // The values of Node.State. Only cloud instances are ever ordered or barred.
 const (
-	StateOrdered  = string(autoscale.Ordered)
-	StateActive   = string(autoscale.Active)
-	StateDraining = string(autoscale.Draining)
-	StateSealed   = string(autoscale.Sealed)
-	StateBarred   = string(autoscale.Barred)
+	StateOrdered  = "ordered"
+	StateActive   = "active"
+	StateDraining = "draining"
+	StateSealed   = "sealed"
+	StateBarred   = "barred"
 )
 
 // Status summarises the cluster.
@@ -57,7 +52,7 @@ type Status struct {
 	// SiteLink is nil while that link is neither declared nor measured.
 	SiteLink *SiteLink `json:"site_link,omitempty"`
 	// Autoscaler is nil when no cloud provider is configured.
-	Autoscaler *autoscale.Status `json:"autoscaler,omitempty"`
+	Autoscaler *AutoscalerStatus `json:"autoscaler,omitempty"`
 }
 
 // Values of Replica.Phase. The others are "discovering", "announcing" and "catching_up", and "" while it is unknown.
@@ -69,21 +64,29 @@ const (
 
 // Replica is one directory replica's latest account of itself. ID is empty if it has never answered.
 type Replica struct {
-	ID            string           `json:"id"`
-	Address       string           `json:"address"`
-	AdminURL      string           `json:"admin_url,omitempty"`
-	Hall          string           `json:"hall,omitempty"`
-	Phase         string           `json:"phase"`
-	Term          uint64           `json:"term"`
-	LeaderAddress string           `json:"leader_address,omitempty"`
-	Time          time.Time        `json:"time,omitzero"`
-	Faults        []topology.Fault `json:"faults,omitempty"`
+	ID            string    `json:"id"`
+	Address       string    `json:"address"`
+	AdminURL      string    `json:"admin_url,omitempty"`
+	Hall          string    `json:"hall,omitempty"`
+	Phase         string    `json:"phase"`
+	Term          uint64    `json:"term"`
+	LeaderAddress string    `json:"leader_address,omitempty"`
+	Time          time.Time `json:"time,omitzero"`
+	Faults        []Fault   `json:"faults,omitempty"`
 	// ClockOffsetSeconds, in a Status, is how far its clock is ahead of the leader's.
 	ClockOffsetSeconds *float64 `json:"clock_offset_s,omitempty"`
 	// StateVersion is the highest version of the replicated state that its build implements. 0 stands for 1.
 	StateVersion int `json:"state_version,omitempty"`
 	// CallerCount is the number of nodes that have sent it a heartbeat in the last 1.5 s.
 	CallerCount int `json:"caller_count,omitempty"`
+}
+
+// Fault is a condition that a node detects in itself.
+type Fault struct {
+	// Kind is also that of the Problem which the fault causes.
+	Kind string `json:"kind"`
+	// Detail is a clause that follows the node's name, such as "has 1.2 GB of disk space left".
+	Detail string `json:"detail"`
 }
 
 // Tier counts the nodes of one tier, and sums their current reports. A sealed relay is not live, and the limit of
@@ -129,7 +132,7 @@ type Node struct {
 }
 
 // IsOrigin reports whether the node is an origin. A central relay can have a hall too.
-func (n *Node) IsOrigin() bool { return n.Tier == string(topology.RoleOrigin) }
+func (n *Node) IsOrigin() bool { return n.Tier == "origin" }
 
 // IsInService reports whether the node may have clients, and so must send heartbeats.
 func (n *Node) IsInService() bool { return n.State == StateActive || n.State == StateDraining }
@@ -152,7 +155,7 @@ type Report struct {
 	Repairing            bool    `json:"repairing,omitempty"` // an origin reaches its peer, and lacks some of its records
 	DiskFreeBytes        uint64  `json:"disk_free_bytes,omitempty"`
 
-	Faults []topology.Fault `json:"faults,omitempty"`
+	Faults []Fault `json:"faults,omitempty"`
 	// ClockOffsetSeconds is how far the node's clock is ahead of the leader's.
 	ClockOffsetSeconds *float64 `json:"clock_offset_s,omitempty"`
 }

@@ -120,7 +120,7 @@ func (t *term) serveRecordings(request *http.Request) (any, error) {
 	reply.KeptShows = append([]uint32{}, listShows(orders.KeptShows)...)
 	reply.DeletedShows = append([]uint32{}, listShows(orders.DeletedShows)...)
 	for _, clip := range orders.Clips {
-		reply.Clips = append(reply.Clips, admin.Clip{ID: clip.Span, Show: clip.Show})
+		reply.Clips = append(reply.Clips, admin.Clip{ID: clip.Span.String(), Show: clip.Show})
 	}
 	return reply, err
 }
@@ -205,7 +205,7 @@ func (t *term) serveClipCreation(request *http.Request) (any, error) {
 	if err == nil {
 		err = t.orderRecording(request, state.KeepClip, clip.Recording)
 	}
-	return admin.Clip{ID: clip.Span, Show: clip.Show, Start: clip.Start, End: clip.End}, err
+	return admin.Clip{ID: clip.Span.String(), Show: clip.Show, Start: clip.Start, End: clip.End}, err
 }
 
 func checkClipRequest(r *admin.ClipRequest) error {

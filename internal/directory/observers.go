@@ -36,7 +36,7 @@ func (s *server) registerMonitoring(registerer prometheus.Registerer) {
 		case self.LeaderAddress == "":
 			return errors.New("the replica knows no leader")
 		}
-		return monitor.CheckFaults(self.Faults)
+		return monitor.CheckFaults(s.listFaults(self.Time))
 	})
 	monitor.RegisterClusterStatus(registerer, func() (admin.Status, bool) {
 		current, err := s.getTerm()

@@ -183,7 +183,7 @@ func TestUnconfirmedDirectoryRefusesChanges(t *testing.T) {
 	} {
 		cluster.requireAnswer(http.StatusServiceUnavailable, "", text)
 	}
-	if policy, err := cluster.admin.GetPolicy(t.Context()); err != nil || policy.Playback != topology.PlaybackPublic {
+	if policy, err := cluster.admin.GetPolicy(t.Context()); err != nil || policy.Playback != admin.PlaybackPublic {
 		t.Fatalf("policy %+v, error %v; expected no change", policy, err)
 	}
 }

@@ -161,7 +161,7 @@ func checkReleasedData(t *testing.T, released release) {
 	}
 	if released.hasCheckpoints {
 		o.requireDeleted("withdrawn", 1)
-		if policy, err := c.Admin.GetPolicy(ctx); err != nil || policy.Playback != topology.PlaybackToken {
+		if policy, err := c.Admin.GetPolicy(ctx); err != nil || policy.Playback != admin.PlaybackToken {
 			t.Errorf("the policy is %+v, %v, expected playback by token", policy, err)
 		}
 	}

@@ -32,7 +32,7 @@ func newCluster() Cluster {
 }
 
 func addFault(c *Cluster, index int, kind topology.FaultKind) {
-	c.Nodes[index].LastReport.Faults = append(c.Nodes[index].LastReport.Faults, topology.Fault{Kind: kind})
+	c.Nodes[index].LastReport.Faults = append(c.Nodes[index].LastReport.Faults, admin.Fault{Kind: string(kind)})
 }
 
 func formatProblems(problems []admin.Problem) string {
