@@ -38,4 +38,4 @@ and 30,000 sellers that give up an attempt after 1.5 s and retry after 1 s. Each
 | At most 256 requests in progress, the newest waiter first | 30,000, 13,787, 605 | 0, 3, 8 |
 
 The bound helps, and **does not end the collapse**. What fills the CPU then was not profiled. The guess is the 12,000 requests a second that are read and abandoned, and the handshakes after each change of leader.
-A refusal in place of the wait was rejected by reading: a relay repeats a refused call after its next heartbeat, which is sooner than the seller's timeout. Untried: a backoff at the relays, and a listener of its own for Raft.
+A refusal in place of the wait was rejected by reading: a relay repeats a refused call after its next heartbeat, which is sooner than the seller's timeout. [The directory under overload](directory-overload.md) has the profile and the fix.

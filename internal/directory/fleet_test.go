@@ -250,7 +250,7 @@ func findPercentile99(delays []time.Duration) time.Duration {
 func (f *fleet) measurePhase(name string, openStreams func() []time.Duration) {
 	var statusDelays []time.Duration
 	leader := f.findLeader()
-	before := leader.readUsage()
+	before := leader.startProfile(name)
 	stopDashboard := startTask(f.b, func(ctx context.Context) {
 		for ; ctx.Err() == nil; time.Sleep(time.Second) {
 			start := time.Now()
@@ -262,7 +262,7 @@ func (f *fleet) measurePhase(name string, openStreams func() []time.Duration) {
 	})
 	openDelay := findPercentile99(openStreams())
 	stopDashboard()
-	after := leader.readUsage()
+	after := leader.endProfile()
 	seconds := after.ReadAt.Sub(before.ReadAt).Seconds()
 	mutexShare := (after.MutexHolds["held-s"] - before.MutexHolds["held-s"]) / seconds
 	coreCount, statusDelay := (after.CPUTime-before.CPUTime).Seconds()/seconds, findPercentile99(statusDelays)

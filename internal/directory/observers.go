@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"strconv"
 	"time"
@@ -23,7 +24,11 @@ var adminLimits = httpserver.Limits{MaxWaitingCount: 1024, MaxRequestRate: 5000}
 func (s *server) serveOperators(ctx context.Context, handler http.Handler) error {
 	httpServer := httpserver.New(handler, adminLimits, s.logger).Server
 	httpServer.TLSConfig, httpServer.ConnContext = s.certificate.NewConfig(), addSocket
-	return serveHTTP(ctx, "directory.admin_listen", s.settings.Directory.AdminListen, httpServer)
+	listener, err := net.Listen("tcp", s.settings.Directory.AdminListen)
+	if err != nil {
+		return fmt.Errorf("directory.admin_listen: %w", err)
+	}
+	return serveHTTP(ctx, "directory.admin_listen", listener, httpServer)
 }
 
 // registerMonitoring exports the replica's readiness and, while it leads, the cluster's totals. registerer may be nil.

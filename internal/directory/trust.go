@@ -205,19 +205,6 @@ func (t *term) renewCertificate(heartbeat *protocol.Heartbeat) string {
 	return string(chain)
 }
 
-func (t *term) handleTokenCheck(_ context.Context, _ auth.Identity, request *protocol.OpenRequest) (any, error) {
-	right, err := t.keys.VerifyPublishToken(request.Token, request.Stream)
-	if err != nil {
-		return protocol.TokenReply{Refusal: err.Error()}, nil
-	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return protocol.TokenReply{
-		IsValid: true, IsRevoked: t.state.Streams[request.Stream].IsRevoked(right.IssuedAt.Unix()),
-		OnAirEpoch: t.tracker.GetStreamTotals().Get(request.Stream).GetEpoch(),
-	}, nil
-}
-
 // findIssueTime returns the issue time of the request's publish token, which it verifies. A relay with the shared
 // certificate is believed instead, as in the release from which it has it: that sends no token.
 func (t *term) findIssueTime(peer auth.Identity, request *protocol.OpenRequest) (int64, error) {

@@ -38,9 +38,8 @@ type Agent struct {
 	// isSealed is set by the relay's report, and isSealSaved once the cache has that seal.
 	isSealed, isSealSaved atomic.Bool
 
-	keys            *auth.Keys // follow the directory's revocations and ticket keys
-	ticketKeys      *ticketKeyCache
-	tokenCheckSlots chan struct{}
+	keys       *auth.Keys // follow the directory's revocations and ticket keys
+	ticketKeys *ticketKeyCache
 }
 
 // New returns the agent of the node that settings describes, in the role of keys. GetView returns the view cached in
@@ -56,7 +55,6 @@ func New(settings config.Node, keys *auth.Keys, logger *slog.Logger) (*Agent, er
 		client: newLeaderClient(keys, settings.Replicas, logger),
 		cache:  newViewCache(settings.DataDirectory), wake: make(chan struct{}, 1),
 		listen: settings.Listen, keys: keys, ticketKeys: newTicketKeyCache(settings.DataDirectory),
-		tokenCheckSlots: make(chan struct{}, maxConcurrentTokenChecks),
 	}
 	if err := agent.ticketKeys.loadInto(keys); err != nil && !errors.Is(err, os.ErrNotExist) {
 		logger.Warn("ignoring the cached ticket key", "error", err)
@@ -101,7 +99,7 @@ func (a *Agent) RequestGrant(ctx context.Context, request protocol.OpenRequest) 
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	var reply protocol.OpenReply
-	err := a.client.callLeader(ctx, protocol.PathOpen, request, &reply)
+	err := a.client.sellerCalls.callLeader(ctx, protocol.PathOpen, request, &reply)
 	if refusal, ok := errors.AsType[*RefusalError](err); ok && refusal.StatusCode == http.StatusGone {
 		return "", topology.ErrRevoked
 	}
@@ -113,7 +111,7 @@ func (a *Agent) RenewGrant(ctx context.Context, grant string) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	var reply protocol.OpenReply
-	err := a.client.callLeader(ctx, protocol.PathRenew, protocol.RenewRequest{Grant: grant}, &reply)
+	err := a.client.sellerCalls.callLeader(ctx, protocol.PathRenew, protocol.RenewRequest{Grant: grant}, &reply)
 	return reply.Grant, err
 }
 
@@ -130,7 +128,7 @@ func (a *Agent) RequestDrain(ctx context.Context) error {
 	}
 	defer a.ReportNow()
 	request := protocol.DrainRequest{NodeID: a.description.ID, Incarnation: a.incarnation.Load()}
-	return a.client.callLeader(ctx, protocol.PathDrain, request, &struct{}{})
+	return a.client.drainCalls.callLeader(ctx, protocol.PathDrain, request, &struct{}{})
 }
 
 // Run sends heartbeats until ctx ends, and then returns nil. It returns an error only if the directory refuses the
@@ -164,8 +162,15 @@ func (a *Agent) Run(ctx context.Context, reporter topology.Reporter) error {
 	for ctx.Err() == nil {
 		// A round's attempts are cancelled when it ends.
 		roundContext, cancelRound := context.WithCancel(ctx)
+		var heartbeat *protocol.Heartbeat
+		var encodeOnce func() ([]byte, error)
 		err := a.runRound(ctx, reportWithPause, results, func(attempt Attempt) {
-			workers.Go(func() { a.client.sendHeartbeat(roundContext, attempt, results) })
+			if attempt.Heartbeat != heartbeat {
+				heartbeat = attempt.Heartbeat
+				encodeOnce = sync.OnceValues(func() ([]byte, error) { return protocol.EncodeBody(attempt.Heartbeat) })
+			}
+			encode := encodeOnce
+			workers.Go(func() { a.client.sendHeartbeat(roundContext, attempt, encode, results) })
 		})
 		cancelRound()
 		if err != nil {

@@ -136,6 +136,7 @@ type Tracker struct {
 	eventSaver        eventSaver
 	deltas            deltaCache
 	nextCapacityIn    time.Duration
+	queueDelay        time.Duration
 }
 
 // NewTracker returns a tracker for which every node that is alive has a new lease.

@@ -273,3 +273,14 @@ func TestStreamCountsAFrozenRelaysViewersOnce(t *testing.T) {
 	sendReport(0, 0, 0, true)
 	requireCount("after its next report of streams", both, nil)
 }
+
+func TestLeadersQueueDelayDoesNotCountAsSilence(t *testing.T) {
+	f := newFleet(6)
+	f.tracker.SetQueueDelay(2 * time.Second)
+	if f.runFor(6*time.Second, f.ids[1:]); !f.state.Nodes["r0"].Alive {
+		t.Fatal("a lease expired after 6 s, although heartbeats wait for 2 s")
+	}
+	if f.runFor(2*time.Second, f.ids[1:]); f.state.Nodes["r0"].Alive {
+		t.Fatal("a silent node is alive after 8 s")
+	}
+}

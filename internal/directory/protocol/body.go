@@ -42,10 +42,19 @@ func EncodeBody(value any) ([]byte, error) {
 
 // DecodeBody reads the output of EncodeBody into value.
 func DecodeBody(source io.Reader, value any) error {
-	data, err := readLimited(source)
-	if err == nil && bytes.HasPrefix(data, gzipMagic) {
+	data, err := ReadBody(source)
+	if err != nil {
+		return err
+	}
+	return ParseBody(data, value)
+}
+
+// ParseBody is DecodeBody for the result of ReadBody.
+func ParseBody(data []byte, value any) (err error) {
+	if bytes.HasPrefix(data, gzipMagic) {
+		var source io.Reader
 		if source, err = gzip.NewReader(bytes.NewReader(data)); err == nil {
-			data, err = readLimited(source)
+			data, err = ReadBody(source)
 		}
 	}
 	if err != nil {
@@ -54,7 +63,8 @@ func DecodeBody(source io.Reader, value any) error {
 	return json.Unmarshal(data, value)
 }
 
-func readLimited(source io.Reader) ([]byte, error) {
+// ReadBody reads up to MaxBodyBytes.
+func ReadBody(source io.Reader) ([]byte, error) {
 	data, err := io.ReadAll(io.LimitReader(source, MaxBodyBytes+1))
 	if len(data) > MaxBodyBytes {
 		return nil, fmt.Errorf("body exceeds %d bytes", MaxBodyBytes)

@@ -18,6 +18,7 @@ const (
 	PathOpen       = "/node/v1/open"        // OpenRequest -> OpenReply; 410 if the token is revoked or invalid
 	PathDrain      = "/node/v1/drain"       // DrainRequest -> an empty object
 	PathCheckToken = "/node/v1/check-token" // OpenRequest -> TokenReply; it opens nothing
+	PathBatch      = "/node/v1/batch"       // Batch -> BatchReply; 404 from release 0001eadc
 	PathEnroll     = "/node/v1/enroll"      // EnrollRequest -> EnrollReply; the caller has no certificate yet
 )
 

@@ -119,12 +119,17 @@ func (c *Core) Status() Status {
 	}
 }
 
-// Propose appends data to the log if this replica is leading in term. Success does not imply a commit.
-func (c *Core) Propose(term uint64, data []byte) error {
+// Propose appends proposals to the log if this replica is leading in term. Success does not imply a commit. One call
+// sends each follower one message.
+func (c *Core) Propose(term uint64, proposals ...[]byte) error {
 	if status := c.Status(); !status.Leading || status.Term != term {
 		return ErrNotLeader
 	}
-	return c.node.Propose(data)
+	message := &raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(uint64(c.config.ID))}
+	for _, data := range proposals {
+		message.Entries = append(message.Entries, &raftpb.Entry{Data: data})
+	}
+	return c.node.Step(message)
 }
 
 // RequestRead asks a quorum to confirm leadership, after which Flush calls Host.ConfirmRead(id).
