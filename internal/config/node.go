@@ -133,6 +133,7 @@ func (n *Node) Describe(role topology.Role) topology.Node {
 		node.Hall, node.Rack = n.Relay.Hall, n.Relay.Rack
 		node.ResumeURL, _ = n.Relay.GetResumeEndpoint()
 		node.RequiresPlaybackToken = n.Relay.RequirePlaybackToken
+		node.HasFFmpeg = n.Relay.FFmpeg != ""
 	}
 	return node
 }

@@ -88,6 +88,7 @@ type Origin struct {
 	pacer        *history.Pacer
 	egress       *budget.Limiter
 	liveServer   *live.Server
+	liveTable    *live.Table
 
 	hall        *ingest.Hall
 	readBatcher readBatcher
@@ -126,9 +127,9 @@ func Open(options Options) (*Origin, error) {
 	}
 	o.checkpoints = newCheckpointDriver(options, opened, loaded)
 	keeper.Store(o.checkpoints.Keeper)
-	liveTable := live.NewOriginTable()
+	o.liveTable = live.NewOriginTable()
 	o.hall = ingest.New(ingest.Options{
-		Node: o.node, Keys: o.keys, Store: newAsynchronousStore(opened, o.outlines), LiveTable: liveTable,
+		Node: o.node, Keys: o.keys, Store: newAsynchronousStore(opened, o.outlines), LiveTable: o.liveTable,
 		Now: time.Now, Logger: o.logger, Registerer: options.Registerer,
 		GetView:         func() *topology.View { return o.directory.GetView() },
 		GetEndedEpoch:   o.checkpoints.GetEndedEpoch,
@@ -143,7 +144,7 @@ func Open(options Options) (*Origin, error) {
 		Store: opened, Budget: o.budget, Pacer: o.pacer, Damage: damage, OnRepaired: o.hall.ApplyRepairedRecord,
 		OnFences: o.hall.ApplyFences, Checkpoints: o.checkpoints.Keeper, Logger: o.logger,
 	})
-	o.liveServer = live.NewServer(liveTable, GetServerOptions(o.node.EgressRate, o.hall.LookUpEnd))
+	o.liveServer = live.NewServer(o.liveTable, GetServerOptions(o.node.EgressRate, o.hall.LookUpEnd))
 	registerMetrics(o, options.Registerer)
 	return o, nil
 }
@@ -188,7 +189,7 @@ func (o *Origin) Serve(ctx context.Context, listener net.Listener, directory Dir
 	repairOptions.Bulk, repairOptions.Timeout = true, repair.LinkTimeout
 	historyOptions.Bulk, historyOptions.Timeout, historyOptions.HeartbeatInterval = true, history.LinkTimeout, history.LinkHeartbeatInterval
 	historyServer := &history.Server{
-		Keys: o.keys, Outlines: o.outlines,
+		Keys: o.keys, Outlines: o.outlines, LiveTable: o.liveTable,
 		Store: o.store, Changes: o.changes, Pacer: o.pacer, HasCaughtUp: o.hasCaughtUp, GetStatus: o.getHistoryStatus,
 		MayLackRecords: o.peerLag.mayLackRecords.Load, GetView: o.directory.GetView, GetComparedPeerID: o.repairer.GetComparedPeerID,
 		GetCheckpoint: o.checkpoints.Get, WaitForDeletions: o.checkpoints.waitForDeletions,

@@ -16,15 +16,19 @@ import (
 // Replay's reads and files get what is free at the lowest priority, up to maxReplayShare of the link.
 const maxReplayShare = 0.25
 
-// addPlaybackRoutes serves replay, discovery and HEAD requests.
+// addPlaybackRoutes serves replay, pictures, discovery and HEAD requests.
 func (r *relay) addPlaybackRoutes(mux *http.ServeMux, keys *auth.Keys) {
 	(&discovery.Server{Self: r.self, GetView: r.directory.GetView, CheckReadiness: r.checkReadiness}).AddRoutes(mux)
 	addHeadRoutes(mux, r.Edge.CheckAccess)
-	r.replay = replay.NewServer(replay.Options{
+	options := replay.Options{
 		NodeID: r.self.ID, PublicURL: r.self.PublicURL, Keys: keys, GetView: r.directory.GetView,
 		Ledger: r.Admission, GetSpareRate: r.getReplayRate,
-		CountKeptConnections: r.HLS.CountKeptConnections, Logger: r.logger,
-	})
+		CountKeptConnections: r.HLS.CountKeptConnections, CheckAccess: r.Edge.CheckAccess, Logger: r.logger,
+	}
+	if r.thumbnailer != nil {
+		options.Thumbnailer = r.thumbnailer
+	}
+	r.replay = replay.NewServer(options)
 	r.replay.AddRoutes(mux)
 }
 

@@ -22,6 +22,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/directory/agent"
 	"github.com/vokalo-live/vokalo/internal/httpserver"
 	"github.com/vokalo-live/vokalo/internal/link"
+	"github.com/vokalo-live/vokalo/internal/media/transcode"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 	"github.com/vokalo-live/vokalo/internal/relay/encoder"
@@ -55,6 +56,7 @@ type relay struct {
 	ingestRelays atomic.Pointer[ingestRelays]
 	encoderCount atomic.Int32
 	ladders      *encoder.Ladders
+	thumbnailer  *transcode.Thumbnailer // nil without ffmpeg
 
 	keys        *auth.Keys
 	certificate *httpserver.Certificate
@@ -91,11 +93,11 @@ func Run(ctx context.Context, node config.Node, logger *slog.Logger, registerer 
 	mux := http.NewServeMux()
 	mux.Handle(gateway.Pattern, r.gateway)
 	player.AddRoutes(mux)
+	r.startLadders(serving, node.Relay)
 	r.addPlaybackRoutes(mux, keys)
 	defer r.HLS.Close()
 	r.public = r.newPublicServer(mux, listeners, node.Relay, keys, registerer)
 	defer r.public.Close()
-	r.startLadders(serving, node.Relay)
 	r.registerMonitoring(registerer)
 	if err := r.serveEncoders(serving, node, mux, encoder.NewMetrics(registerer)); err != nil {
 		return err

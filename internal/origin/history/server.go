@@ -9,6 +9,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/link"
+	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/origin/store"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
@@ -16,11 +17,12 @@ import (
 
 // Server answers history and repair requests from one store.
 type Server struct {
-	Keys     *auth.Keys
-	Store    *store.Store
-	Changes  *ChangeLog
-	Outlines *OutlineWriter
-	Pacer    *Pacer
+	Keys      *auth.Keys
+	Store     *store.Store
+	Changes   *ChangeLog
+	Outlines  *OutlineWriter
+	Pacer     *Pacer
+	LiveTable *live.Table
 	// HasCaughtUp reports whether the hall has compared inventories with its peer, and copied the
 	// difference, since it started. Until then its disk may be old, so absence proves nothing.
 	HasCaughtUp   func() bool
@@ -82,6 +84,9 @@ func serveRequests(conn *link.Conn, handle func(context.Context, wire.Frame) err
 }
 
 func (s *session) handleRequest(frame wire.Frame) error {
+	if frame.Type == typeReadPicture {
+		return answerPicture(s.ctx, s.conn, frame, s.readLivePicture)
+	}
 	recordingTypes := []wire.Type{typeRead, typeListBroadcasts, typeFindDate, typeListTimeline, typeListOutlines}
 	readsRecordings := slices.Contains(recordingTypes, frame.Type)
 	if s.needsToken() && !readsRecordings {

@@ -26,3 +26,15 @@ func (c *Controller) GetChildReplayRate() float64 {
 	defer c.mutex.Unlock()
 	return max(replaySiteShare*c.getSiteFree(ledger.PriorityKeep), 0)
 }
+
+// thumbnailCoreShare of the cores that all entries leave goes to thumbnails. The rest absorbs the ledger's errors.
+const thumbnailCoreShare = 0.75
+
+// GetThumbnailCores returns the cores that thumbnails may use now, within GetTranscodeLimit. They reserve nothing.
+func (c *Controller) GetThumbnailCores(configuredCores float64) float64 {
+	limit := c.GetTranscodeLimit(configuredCores)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	limit -= c.ledger.GetTotal(ledger.KindTranscode).Cores
+	return max(min(thumbnailCoreShare*c.ledger.GetFreeCores(ledger.PriorityOptional), limit), 0)
+}

@@ -124,7 +124,9 @@ func (s *Server) awaitSiteLink(ctx context.Context, key segmentKey, wireSize int
 }
 
 // ServeChild answers another relay's reads of recordings until conn fails.
-func (s *Server) ServeChild(conn *link.Conn) { history.ServeCached(conn, s.readForChild) }
+func (s *Server) ServeChild(conn *link.Conn) {
+	history.ServeCached(conn, s.readForChild, s.readPictureForChild)
+}
 
 // readForChild implements history.CachedReader. Children share the capacity of this relay's own players. Beyond it
 // they read the halls, after awaitSiteLink.

@@ -44,6 +44,9 @@ type Options struct {
 	// CountKeptConnections returns how many connections the relay may keep open for others than these players.
 	CountKeptConnections func() int
 	Logger               *slog.Logger
+	// CheckAccess applies the playback policy to a live picture.
+	CheckAccess func(token, stream string) *wire.Refusal
+	Thumbnailer Thumbnailer // nil without ffmpeg
 }
 
 // Server is one relay's replay duty.
@@ -61,6 +64,7 @@ type Server struct {
 	segmentReads          batchGroup[segmentKey, *cachedSegment]
 	epochChecks           batchGroup[recordingKey, bool]
 	documentReads         batchGroup[string, *document]
+	pictures              pictureState
 	backlog               writeBacklog
 	writeTurn             chan struct{} // orders the writers that wait for limiter
 	listShards            func(stream string) []storedShard
@@ -77,6 +81,7 @@ func NewServer(options Options) *Server {
 		findParent: func(key segmentKey) parent { return origins.findParent(options.NodeID, key) },
 	}
 	s.childReads = newReadLimiter(func() float64 { return min(s.Ledger.GetChildReplayRate(), math.MaxInt64) })
+	s.initializePictures(origins)
 	mux := http.NewServeMux()
 	s.AddRoutes(mux)
 	s.playerHandler = delivery.HandlerOptions{Handler: mux, Logger: options.Logger}
@@ -114,6 +119,7 @@ const ShowHeader = "Vokalo-Show"
 
 // AddRoutes registers the replay endpoints.
 func (s *Server) AddRoutes(mux *http.ServeMux) {
+	s.addPictureRoutes(mux)
 	mux.Handle("GET "+FormatListPath("{stream}"), s.newHandler(s.shortSlots, serveListing))
 	for _, path := range []string{FormatListPath("{stream}"), FormatSharedPath("{stream}", "{token}")} {
 		prefix := "GET " + path + "/{epoch}/"

@@ -1,0 +1,111 @@
+package still
+
+import (
+	"errors"
+	"image"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/vokalo-live/vokalo/internal/media"
+	"github.com/vokalo-live/vokalo/internal/segment"
+)
+
+const framesPerSegment = 4
+
+// buildSegment returns segment index, whose frames have their numbers as data.
+func buildSegment(index int, isKeyframe func(number int) bool) *segment.Segment {
+	const frameDuration = time.Second / framesPerSegment
+	config, start := media.ListBlackPictures()[0].Config, time.Duration(index)*time.Second
+	var samples []media.Sample
+	for number := index * framesPerSegment; len(samples) < framesPerSegment; number++ {
+		samples = append(samples, media.Sample{
+			Config: config, DecodeTime: time.Duration(number) * frameDuration, Duration: frameDuration,
+			Keyframe: isKeyframe(number), Data: []byte{0, 0, 0, 2, 1, byte(number)},
+		})
+	}
+	payload := media.AppendPayloadHeader(nil, media.AppendInit(nil, []*media.Config{config}), start, media.Numbers{})
+	payload = media.AppendFragment(payload, 1, [][]media.Sample{samples})
+	return &segment.Segment{CaptureTime: time.Unix(int64(index), 0), Duration: time.Second, Payload: payload}
+}
+
+func TestStillIsTheLatestKeyframeOrAnUnbrokenRunFromIt(t *testing.T) {
+	rapid.Check(t, func(r *rapid.T) {
+		keyframes := rapid.SliceOfN(rapid.IntRange(0, 40*framesPerSegment), 0, 6).Draw(r, "keyframes")
+		holes := rapid.SliceOfN(rapid.IntRange(0, 40), 0, 2).Draw(r, "holes")
+		target := rapid.IntRange(0, 40).Draw(r, "target")
+		first := rapid.IntRange(0, target).Draw(r, "first")
+		found, err := Search{
+			First: segment.NewSequence(1, uint32(first)), Target: segment.NewSequence(1, uint32(target)),
+			MaxKeyframeAge: 2 * time.Second,
+			ReadSegment: func(sequence segment.Sequence) (*segment.Segment, error) {
+				if index := int(sequence.Index()); index < first {
+					r.Fatalf("segment %d was read", index)
+				} else if !slices.Contains(holes, index) {
+					return buildSegment(index, func(number int) bool { return slices.Contains(keyframes, number) }), nil
+				}
+				return nil, nil
+			},
+		}.FindStill()
+
+		keyframe := -1
+		for _, number := range keyframes {
+			index := number / framesPerSegment
+			if index >= max(first, target-MaxSearchCount+1) && index <= target && !slices.Contains(holes, index) {
+				keyframe = max(keyframe, number)
+			}
+		}
+		if (keyframe < 0) != errors.Is(err, ErrNoKeyframe) {
+			r.Fatalf("got the error %v, and the latest keyframe is %d", err, keyframe)
+		} else if keyframe < 0 {
+			return
+		}
+		last := target * framesPerSegment
+		isBroken := slices.ContainsFunc(holes, func(index int) bool { return index > keyframe/framesPerSegment && index <= target })
+		if isBroken || last-keyframe <= 2*framesPerSegment {
+			last = keyframe
+		}
+		samples, err := ParseFile(found.File)
+		if err != nil || len(samples) != last-keyframe+1 || found.CaptureTime.UnixMilli() != int64(last)*250 {
+			r.Fatalf("got %d samples until %v and the error %v, expected frames %d to %d",
+				len(samples), found.CaptureTime, err, keyframe, last)
+		}
+		for index, sample := range samples {
+			if number := int(sample.Data[len(sample.Data)-1]); number != keyframe+index {
+				r.Fatalf("sample %d is frame %d, expected %d", index, number, keyframe+index)
+			}
+		}
+	})
+}
+
+func TestPictureIsOrientedAsAPlayerShowsIt(t *testing.T) {
+	const one = 1 << 16
+	source := image.NewYCbCr(image.Rect(0, 0, 8, 4), image.YCbCrSubsampleRatio420)
+	source.Y[0] = 255
+	for name, test := range map[string]struct {
+		transform       [4]int32
+		size, topLeftAt image.Point
+	}{
+		"clockwise":        {[4]int32{0, one, -one, 0}, image.Pt(4, 8), image.Pt(3, 0)},
+		"counterclockwise": {[4]int32{0, -one, one, 0}, image.Pt(4, 8), image.Pt(0, 7)},
+		"upside down":      {[4]int32{-one, 0, 0, -one}, image.Pt(8, 4), image.Pt(7, 3)},
+		"mirrored":         {[4]int32{-one, 0, 0, one}, image.Pt(8, 4), image.Pt(7, 0)},
+	} {
+		oriented := orientPicture(source, &media.Config{Transform: test.transform})
+		if oriented.Rect.Size() != test.size || oriented.YCbCrAt(test.topLeftAt.X, test.topLeftAt.Y).Y != 255 {
+			t.Errorf("%s: got %v pixels: %v", name, oriented.Rect.Size(), oriented.Y)
+		}
+	}
+}
+
+func FuzzFindStill(f *testing.F) {
+	f.Add(buildSegment(1, func(number int) bool { return number == 5 }).Payload)
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		read := func(segment.Sequence) (*segment.Segment, error) { return &segment.Segment{Payload: payload}, nil }
+		if found, err := (Search{First: 1, Target: 2, ReadSegment: read}).FindStill(); err == nil {
+			ParseFile(found.File)
+		}
+	})
+}

@@ -1,0 +1,292 @@
+package replay
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/media/still"
+	"github.com/vokalo-live/vokalo/internal/origin/history"
+	"github.com/vokalo-live/vokalo/internal/relay/delivery"
+	"github.com/vokalo-live/vokalo/internal/relay/hls"
+	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/wire"
+)
+
+// This file answers clients' requests for thumbnails and previews. See docs/thumbnails.md.
+
+// The pictures of a stream or of a recording.
+const (
+	ThumbnailName = "thumbnail.jpg"
+	PreviewName   = "preview.mp4"
+	// CaptureTimeHeader has the time of the picture by its broadcaster's clock.
+	CaptureTimeHeader = "Vokalo-Capture-Time"
+)
+
+const (
+	// maxLiveCacheAge bounds how long a CDN or a browser keeps a live picture after a moderator's cut.
+	maxLiveCacheAge = 5 * time.Second
+	// positionLifetime is for how long "latest" and a recording's end may be stale.
+	positionLifetime = 5 * time.Second
+	defaultSize      = "medium"
+)
+
+// thumbnailSides has the longer side in pixels by the parameter size.
+var thumbnailSides = map[string]int{"small": 320, defaultSize: 640, "large": 1280}
+
+// pictureState is the part of a Server that only pictures use.
+type pictureState struct {
+	cache         cache[pictureKey, cachedPicture]
+	reads         batchGroup[pictureKey, *cachedPicture]
+	positions     cache[string, position]
+	positionReads batchGroup[string, *position]
+	// Each of these has an element for a read in progress: for this relay's clients, for its own cache, and of a hall.
+	clientSlots, ownSlots, hallSlots chan struct{}
+	listOwners                       func(history.PictureSubject) []pictureOwner
+}
+
+func (s *Server) initializePictures(origins *originPool) {
+	s.pictures.clientSlots = make(chan struct{}, maxPictureReadCount)
+	s.pictures.ownSlots = make(chan struct{}, maxPictureReadCount)
+	s.pictures.hallSlots = make(chan struct{}, maxHallPictureCount)
+	s.pictures.listOwners = func(subject history.PictureSubject) []pictureOwner {
+		return origins.listOwners(s.NodeID, s, subject)
+	}
+}
+
+func (s *Server) addPictureRoutes(mux *http.ServeMux) {
+	for _, name := range []string{ThumbnailName, PreviewName} {
+		mux.HandleFunc("GET /v1/streams/{stream}/"+name, s.serveLivePicture)
+		for _, path := range []string{FormatListPath("{stream}"), FormatSharedPath("{stream}", "{token}")} {
+			mux.Handle("GET "+path+"/{epoch}/"+name, s.newHandler(nil, serveRecordedPicture))
+		}
+	}
+}
+
+func parsePictureSubject(r *http.Request) (history.PictureSubject, error) {
+	subject := history.PictureSubject{Stream: r.PathValue("stream")}
+	if err := segment.ValidateStreamName(subject.Stream); err != nil {
+		return subject, newRefusal(wire.CodeBadRequest, "%v", err)
+	}
+	if subject.IsJPEG = strings.HasSuffix(r.URL.Path, ThumbnailName); subject.IsJPEG {
+		size := cmp.Or(r.URL.Query().Get("size"), defaultSize)
+		if subject.Side = thumbnailSides[size]; subject.Side == 0 {
+			return subject, newRefusal(wire.CodeBadRequest, "size is %.40q, expected small, medium or large", size)
+		}
+	}
+	return subject, nil
+}
+
+func (s *Server) serveLivePicture(w http.ResponseWriter, r *http.Request) {
+	err := s.sendLivePicture(&pacedWriter{server: s, ctx: r.Context(), response: w}, r)
+	if err == nil {
+		return
+	}
+	refusal := newRefusal(wire.CodeUnavailable, "%v", err)
+	if cause, isRefusal := errors.AsType[*wire.Refusal](err); isRefusal {
+		*refusal = *cause
+	}
+	if refusal.Code == wire.CodeUnavailable && refusal.RetryAfterMillis == 0 {
+		refusal.RetryAfterMillis = busyRetryAfter.Milliseconds()
+	}
+	w.Header().Set("Access-Control-Expose-Headers", "Retry-After")
+	refusal.WriteResponse(w)
+}
+
+func (s *Server) sendLivePicture(output *pacedWriter, r *http.Request) error {
+	subject, err := parsePictureSubject(r)
+	if err != nil {
+		return err
+	} else if r.URL.Query().Has("time") {
+		return newRefusal(wire.CodeBadRequest, "a live picture does not take time: request that of a recording")
+	}
+	isPublic := s.CheckAccess("", subject.Stream) == nil
+	if !isPublic {
+		if refusal := s.CheckAccess(auth.GetRequestToken(r), subject.Stream); refusal != nil {
+			return refusal
+		}
+	}
+	if s.GetSpareRate() < minRate {
+		return errors.New("this relay is starting, draining or full of live traffic")
+	}
+	cached, err := s.fetchPicture(r.Context(), pictureKey{PictureSubject: subject})
+	if err != nil {
+		return err
+	} else if s.isTerminated(subject.Stream, cached.ID.Epoch) {
+		return newRefusal(wire.CodeUnknownStream, "stream %q is not on air", subject.Stream)
+	}
+	maxAge := min(max(history.MaxPictureAge-cached.getAge(), 0), maxLiveCacheAge)
+	audience := "private" // a shared cache may leave the token out of its key
+	if isPublic {
+		audience = "public"
+	}
+	return sendPicture(output, r, subject, cached, fmt.Sprintf("%s, max-age=%d", audience, maxAge/time.Second))
+}
+
+// isTerminated reports whether the relay has heard that an operator has ended epoch.
+func (s *Server) isTerminated(stream string, epoch uint32) bool {
+	view := s.GetView()
+	return view != nil && epoch <= view.Terminated[stream]
+}
+
+func sendPicture(
+	output *pacedWriter, r *http.Request, subject history.PictureSubject, cached *cachedPicture, caching string,
+) error {
+	contentType := hls.MediaType
+	if subject.IsJPEG {
+		contentType = "image/jpeg"
+	}
+	tag := fmt.Sprintf(`"%d-%d"`, cached.ID.Epoch, cached.ID.CaptureTime)
+	response := &delivery.Response{Status: http.StatusOK, Body: cached.File, Header: []delivery.Field{
+		delivery.AllowAnyOrigin,
+		{Name: "Access-Control-Expose-Headers", Value: "ETag, " + CaptureTimeHeader},
+		{Name: "Cache-Control", Value: caching},
+		{Name: "Content-Type", Value: contentType},
+		{Name: "ETag", Value: tag},
+		{Name: CaptureTimeHeader, Value: time.UnixMicro(cached.ID.CaptureTime).UTC().Format(time.RFC3339Nano)},
+	}}
+	if !subject.IsJPEG {
+		response.Header = append(response.Header, delivery.Field{Name: "Accept-Ranges", Value: "bytes"})
+	}
+	if r.Header.Get("If-None-Match") == "" && r.Header.Get("Range") == "" {
+		return output.sendResponse(response)
+	}
+	// Safari requests every video in ranges.
+	return output.sendResponse(delivery.RecordResponse(func(w http.ResponseWriter) {
+		for _, field := range response.Header {
+			w.Header().Set(field.Name, field.Value)
+		}
+		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(cached.File))
+	}))
+}
+
+// position is a segment of a recording.
+type position struct {
+	target     segment.Sequence
+	span       segment.Span // what the request selects of the target's epoch
+	renditions []segment.Rendition
+	foundAt    time.Time
+}
+
+func serveRecordedPicture(e *exchange) error {
+	s := e.output.server
+	subject, err := parsePictureSubject(e.Request)
+	if err != nil {
+		return err
+	}
+	found, err := e.fetchPosition()
+	if err != nil {
+		return err
+	}
+	subject.Target, subject.Span = found.target, found.span
+	subject.Rendition = uint8(still.SelectRendition(found.renditions, subject.Side))
+	cached, err := s.fetchPicture(e.Context(), pictureKey{PictureSubject: subject})
+	if err != nil {
+		return err
+	}
+	caching := "no-store"
+	if e.hasTokenInPath() && time.Until(e.right.ExpiresAt) >= maxCacheAge { // as for a segment
+		caching = fmt.Sprint("public, max-age=", int(maxCacheAge.Seconds()))
+	}
+	return sendPicture(e.output, e.Request, subject, cached, caching)
+}
+
+// fetchPosition returns the segment that the request names, which was stored at some instant after it arrived.
+func (e *exchange) fetchPosition() (*position, error) {
+	s, text := e.output.server, e.URL.Query().Get("time")
+	date, err := time.Parse(time.RFC3339, text)
+	if text != "" && (err != nil || date.Unix() < 0) {
+		const format = "time is %.60q, expected a time from 1970 such as 2027-01-08T06:50:30.5Z, with %%2B for a +"
+		return nil, newRefusal(wire.CodeBadRequest, format, text)
+	}
+	for name := range e.getSelectingQuery() {
+		return nil, newRefusal(wire.CodeBadRequest, "a picture takes time and size, and not the parameter %s", name)
+	}
+	key := fmt.Sprint(e.stream, " ", date.UnixMicro(), " ", e.PathValue("epoch"))
+	findFresh := func(ctx context.Context) *position {
+		cached := s.pictures.positions.findValue(key)
+		isFresh := cached != nil && time.Since(cached.foundAt) < positionLifetime
+		if isFresh && s.isEpochStored(ctx, segmentKey{e.stream, cached.target, 0}) {
+			return cached
+		}
+		return nil
+	}
+	if cached := findFresh(e.Context()); cached != nil {
+		return cached, nil
+	}
+	return s.pictures.positionReads.runShared(e.Context(), key, func(ctx context.Context) (*position, error) {
+		if cached := findFresh(ctx); cached != nil { // the previous batch has found it
+			return cached, nil
+		}
+		if err := takeSlot(ctx, s.shortSlots); err != nil {
+			return nil, err
+		}
+		defer func() { <-s.shortSlots }()
+		found, err := s.newExchange(e.WithContext(ctx)).findPosition(date)
+		if err == nil {
+			s.pictures.positions.setValue(key, found, len(key))
+		}
+		return found, err
+	})
+}
+
+// findPosition returns the selected segment that has date, or the first if date is zero.
+func (e *exchange) findPosition(date time.Time) (*position, error) {
+	broadcasts, err := e.listSelection()
+	if err != nil {
+		return nil, err
+	}
+	for _, info := range broadcasts {
+		epoch, trimmed := info.Broadcast.Epoch, info
+		if !date.IsZero() {
+			hasDate, err := e.archive.trimBroadcast(e.Context(), &trimmed, dateRange{date, date.Add(time.Microsecond)})
+			if err != nil {
+				return nil, err
+			} else if !hasDate {
+				continue
+			}
+		}
+		if info.Broadcast.Format != segment.FormatFMP4 || len(info.Broadcast.Renditions) == 0 {
+			return nil, newRefusal(wire.CodeNotFound, "broadcast %d carries no video", epoch)
+		}
+		span := segment.Span{
+			First: segment.NewSequence(epoch, info.FirstIndex), Last: segment.NewSequence(epoch, info.LastIndex),
+		}
+		// Requests for a show that is still growing then have one subject.
+		target := segment.NewSequence(epoch, trimmed.FirstIndex)
+		span.Last = min(span.Last, max(target, span.First+still.MaxSearchCount))
+		return &position{target, span, info.Broadcast.Renditions, time.Now()}, nil
+	}
+	return nil, newRefusal(wire.CodeNotFound, "no segment of %s is stored at that time", e.PathValue("epoch"))
+}
+
+// listSelection returns the epochs that the request's path names, oldest first.
+func (e *exchange) listSelection() ([]history.BroadcastInfo, error) {
+	if clip, err := e.parseClip(); err != nil {
+		return nil, err
+	} else if clip.First != 0 {
+		return e.archive.listClip(e.Context(), clip)
+	}
+	name := e.PathValue("epoch")
+	if name == LatestEpoch {
+		return e.listShow(0)
+	} else if idText, isShow := strings.CutPrefix(name, ShowPrefix); isShow {
+		id, err := parseNumber("show", idText, 0, math.MaxUint32)
+		if err != nil || id == 0 {
+			return nil, newRefusal(wire.CodeBadRequest, "show is %.40q, expected an ID from 1", idText)
+		}
+		return e.listShow(id)
+	}
+	info, err := e.resolveBroadcast(name)
+	if err != nil {
+		return nil, err
+	}
+	return []history.BroadcastInfo{*info}, nil
+}
