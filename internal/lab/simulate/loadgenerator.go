@@ -44,7 +44,7 @@ func startLoad(ctx context.Context, c *cluster.Cluster, options Options) (*loadG
 	generator := &loadGenerator{config: load.Config{
 		Scenario: c.Scenario, EdgeURLs: c.ListAddresses(scenario.TierEdge, c.GetRelayURL),
 		PublishToken: token, OutputDirectory: options.OutputDirectory,
-		HostIndex: c.HostIndex, HostCount: len(c.Layout.Hosts),
+		HostIndex: c.HostIndex, HostCount: len(c.Layout.Hosts), BatchInterval: options.BatchInterval,
 		EdgeHosts: c.Layout.ViewerHosts, BroadcasterHosts: c.Layout.ListHosts(scenario.TierBroadcaster),
 	}}
 	// Binding a source address takes a port for each connection, so it is done only when needed.

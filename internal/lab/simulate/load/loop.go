@@ -1,7 +1,6 @@
 package load
 
 import (
-	"container/heap"
 	"context"
 	"time"
 
@@ -11,9 +10,10 @@ import (
 )
 
 const (
-	// pollInterval batches wake-ups. A loop never blocks in the poller: on one
+	// The poll interval batches wake-ups. A loop never blocks in the poller: on one
 	// machine the relay would pay for waking it, which no remote viewer causes.
-	pollInterval = 10 * time.Millisecond
+	minPollInterval = 10 * time.Millisecond
+	maxPollInterval = 20 * time.Millisecond
 	// maxArrivalsPerPoll keeps a burst of joins from delaying reads.
 	maxArrivalsPerPoll = 64
 	// Closing a socket costs half as much as a join, and can wait. Beyond
@@ -35,11 +35,12 @@ const (
 type loop struct {
 	*worker
 	poller *readiness.Set
-	ticker *ticker
+	ticker ticker
 	// arrivals lists the viewers yet to arrive, by Arrival.
 	arrivals []demand.Viewer
-	// timers holds every viewer that has arrived and not left.
-	timers timerHeap
+	// viewers holds every viewer that has arrived and not left. Each has one timer.
+	viewers []*viewer
+	timers  timerWheel
 	// sockets is indexed by descriptor.
 	sockets []*socket
 	// deferredCalls holds the events that arose in a call from a player, which must not be reentered.
@@ -83,7 +84,7 @@ func (q *closeQueue) closeFirst(deadline time.Duration, isReset bool) bool {
 	return true
 }
 
-func newLoop(w *worker, p *readiness.Set, t *ticker) *loop {
+func newLoop(w *worker, p *readiness.Set, t ticker) *loop {
 	return &loop{
 		worker: w, poller: p, ticker: t, arrivals: w.plan.Viewers,
 		readBuffer: make([]byte, readBufferSize), plaintextBuffer: make([]byte, readBufferSize+maxTLSRecordSize),
@@ -122,8 +123,8 @@ func (l *loop) run(ctx context.Context) {
 				socket.viewer.handleReady(socket)
 			}
 		}
-		for len(l.timers) > 0 && l.timers[0].at <= pollAt {
-			l.timers[0].viewer.handleTimer(pollAt)
+		for _, v := range l.timers.takeDue(pollAt) {
+			v.handleTimer(pollAt)
 		}
 		// Input that just missed the previous poll may have waited until now.
 		l.recordDelay(previousPollAt, l.getNow())
@@ -147,6 +148,7 @@ func (l *loop) run(ctx context.Context) {
 
 // findNextPoll returns the first poll after instant. A host's workers take turns.
 func (l *loop) findNextPoll(instant time.Duration) time.Duration {
+	pollInterval := l.config.getPollInterval()
 	phase := pollInterval * time.Duration(l.localIndex) / time.Duration(l.localCount)
 	return instant + pollInterval - ((instant-phase)%pollInterval+pollInterval)%pollInterval
 }
@@ -154,13 +156,23 @@ func (l *loop) findNextPoll(instant time.Duration) time.Duration {
 // startArrivals starts a batch of the viewers that are due.
 func (l *loop) startArrivals(now time.Duration) (count int) {
 	for ; count < maxArrivalsPerPoll && len(l.arrivals) > 0 && l.arrivals[0].Arrival <= now; count++ {
-		arrived := &viewer{loop: l, planned: &l.arrivals[0]}
+		arrived := &viewer{loop: l, planned: &l.arrivals[0], index: len(l.viewers)}
 		l.arrivals = l.arrivals[1:]
 		l.recordDelay(arrived.planned.Arrival, l.getNow())
-		heap.Push(&l.timers, arrived)
+		l.viewers = append(l.viewers, arrived)
 		arrived.handleTimer(now)
 	}
 	return count
+}
+
+// removeViewer forgets a viewer whose timer has just been taken.
+func (l *loop) removeViewer(v *viewer) {
+	lastIndex := len(l.viewers) - 1
+	last := l.viewers[lastIndex]
+	last.index = v.index
+	l.viewers[v.index] = last
+	l.viewers[lastIndex] = nil
+	l.viewers = l.viewers[:lastIndex]
 }
 
 // Defer implements useragent.Environment.
@@ -195,35 +207,4 @@ func (l *loop) closeDeparted(arrivalCount int, deadline time.Duration) {
 			return
 		}
 	}
-}
-
-// timerHeap orders viewers by their next timer. A timer may be early, never late,
-// so that receiving a segment does not have to move it.
-type timerHeap []timer
-
-type timer struct {
-	at     time.Duration
-	viewer *viewer
-}
-
-func (h timerHeap) Len() int           { return len(h) }
-func (h timerHeap) Less(i, j int) bool { return h[i].at < h[j].at }
-
-func (h timerHeap) Swap(i, j int) {
-	h[i], h[j] = h[j], h[i]
-	h[i].viewer.timerIndex, h[j].viewer.timerIndex = i, j
-}
-
-func (h *timerHeap) Push(element any) {
-	added := element.(*viewer)
-	added.timerIndex = len(*h)
-	*h = append(*h, timer{viewer: added})
-}
-
-func (h *timerHeap) Pop() any {
-	last := &(*h)[len(*h)-1]
-	removed := last.viewer
-	*last, removed.timerIndex = timer{}, -1
-	*h = (*h)[:len(*h)-1]
-	return removed
 }
