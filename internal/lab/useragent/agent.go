@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/vokalo-live/vokalo/internal/lab/h2client"
 )
 
 // Environment is the network and the event loop of an Agent. Its methods must not call the Agent.
@@ -63,6 +65,8 @@ type Agent struct {
 	// UsesTLS makes every connection wait for Connection.HandleHandshake. OffersHTTP2 needs it.
 	UsesTLS, OffersHTTP2 bool
 	Adaptation           Adaptation
+	// HeadCache is optional, and may be shared by the agents of one goroutine.
+	HeadCache *h2client.HeadCache
 
 	connections []*Connection
 	isStopped   bool

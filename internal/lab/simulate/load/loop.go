@@ -4,8 +4,10 @@ import (
 	"context"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/lab/h2client"
 	"github.com/vokalo-live/vokalo/internal/lab/hlsplayer"
 	"github.com/vokalo-live/vokalo/internal/lab/scenario/demand"
+	"github.com/vokalo-live/vokalo/internal/platform/prefetch"
 	"github.com/vokalo-live/vokalo/internal/platform/readiness"
 )
 
@@ -41,8 +43,9 @@ type loop struct {
 	// viewers holds every viewer that has arrived and not left. Each has one timer.
 	viewers []*viewer
 	timers  timerWheel
-	// sockets is indexed by descriptor.
-	sockets []*socket
+	// sockets and objectLists, which has what each socket's next input needs, are indexed by descriptor.
+	sockets     []*socket
+	objectLists []prefetch.List
 	// deferredCalls holds the events that arose in a call from a player, which must not be reentered.
 	deferredCalls []deferredCall
 	// These hold the sockets of viewers that have left: to be closed at once, after lingering, and after
@@ -50,6 +53,7 @@ type loop struct {
 	closing, lingering, abandoned closeQueue
 	readBuffer, plaintextBuffer   []byte
 	playlistDecoder               hlsplayer.Decoder
+	headCache                     h2client.HeadCache
 	calls                         chan func()
 	stopped                       chan struct{}
 }
@@ -117,12 +121,7 @@ func (l *loop) run(ctx context.Context) {
 			}
 			return
 		}
-		events, _ := l.poller.Poll()
-		for _, event := range events {
-			if socket := l.sockets[event.Descriptor]; socket != nil {
-				socket.viewer.handleReady(socket)
-			}
-		}
+		l.serveSockets()
 		for _, v := range l.timers.takeDue(pollAt) {
 			v.handleTimer(pollAt)
 		}
@@ -143,6 +142,24 @@ func (l *loop) run(ctx context.Context) {
 		}
 		l.closeDeparted(arrivalCount, nextPollAt)
 		l.recordError(l.ticker.waitUntil(l.start.Add(nextPollAt)))
+	}
+}
+
+// serveSockets handles every socket that is ready, and meanwhile loads the objects of the next ones.
+func (l *loop) serveSockets() {
+	events, _ := l.poller.Poll()
+	for index, event := range events {
+		if index+2 < len(events) {
+			prefetch.LoadObject(&l.sockets[events[index+2].Descriptor])
+			prefetch.LoadObject(&l.objectLists[events[index+2].Descriptor])
+		}
+		if index+1 < len(events) {
+			l.objectLists[events[index+1].Descriptor].Load()
+		}
+		if socket := l.sockets[event.Descriptor]; socket != nil {
+			socket.viewer.handleReady(socket, event.IsHungUp)
+			socket.listObjects(&l.objectLists[event.Descriptor])
+		}
 	}
 }
 

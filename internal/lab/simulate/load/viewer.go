@@ -53,11 +53,11 @@ type viewer struct {
 }
 
 // handleReady serves one of the viewer's sockets.
-func (v *viewer) handleReady(ready *socket) {
+func (v *viewer) handleReady(ready *socket, isHungUp bool) {
 	// Whatever arrives after the departure is not for this viewer.
 	if now := v.loop.getNow(); now < v.departure {
 		v.now = now
-		ready.handleReady(now)
+		ready.handleReady(now, isHungUp)
 		v.finishEvent(now)
 	}
 }
@@ -166,6 +166,7 @@ func (v *viewer) startSession(now time.Duration) {
 		config.RetryInterval = scenario.Seconds(w.scenario.Viewers.IgnoreHint.RetryS)
 	}
 	v.agent = &useragent.Agent{Environment: v, UsesTLS: v.tlsConfig != nil, OffersHTTP2: w.scenario.UsesHTTP2()}
+	v.agent.HeadCache = &v.loop.headCache
 	v.agent.Adaptation = v.recording.NewAdaptation(session)
 	if session.Player.IsHLS() {
 		hlsConfig, err := recording.NewHLSConfig(config, session.Player, &v.loop.playlistDecoder)
