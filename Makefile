@@ -1,5 +1,5 @@
 .DEFAULT_GOAL := help
-.PHONY: test-short test-faults lint-scripts test-upgrade test-saturation audit help build release test-restart test-growth test test-race test-operations test-alerts test-audit fuzz lint test-video chaos simulate-seeds test-mutations bench-edge bench-browser bench-hls bench-clips bench-cdn bench-latency bench-ingest bench-ladder bench-origin bench-storm bench-fleet
+.PHONY: test-short test-faults lint-scripts test-upgrade test-saturation audit help build release test-restart test-growth test test-race test-operations test-alerts test-audit fuzz lint test-video chaos simulate-seeds test-mutations bench-edge bench-browser bench-hls bench-clips bench-cdn bench-latency bench-ingest bench-ladder bench-origin bench-archive bench-storm bench-fleet
 
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null)
 SEED ?= $(shell date +%s)
@@ -106,6 +106,9 @@ bench-fleet: ## Check the directory's limits with 1,600 relays and 100,000 selle
 
 bench-origin: ## Measure acknowledged ingest beside the raw disk
 	go run ./bench/origin
+
+bench-archive: ## Archive 1.5 times a shard's admitted ingest, and compare ack latency; needs weed, and 16 GB of memory for it
+	go run ./bench/origin -parts archive $(ARGS)
 
 bench-edge: build ## Measure viewers per core beside nginx; ARGS selects other measurements
 	go run ./bench/edge $(ARGS)

@@ -92,6 +92,15 @@ origin:
   shard: 0
   # Delete older segments. Use one value in both halls. Default: delete nothing.
   #retention: 30d
+  # Move recordings to S3-compatible storage; see docs/archive.md. Use the same values in both halls. Default: off.
+  #archive:
+  #  bucket: vokalo-recordings
+  #  endpoint: https://s3.eu-west-1.amazonaws.com
+  #  region: eu-west-1
+  #  access_key_id: replace-with-the-key-id
+  #  secret_access_key: replace-with-the-secret
+  #  # How long a segment also stays on the hall's disk. Default: 1h, or half of a shorter retention.
+  #  local_retention: 1h
 
 directory:
   # Origins per hall when the cluster is created. `vokalo shard grow` adds more.

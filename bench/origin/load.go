@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -106,6 +108,7 @@ type load struct {
 	warmUp, duration time.Duration
 	segmentLimit     int // per gateway; 0 for none
 	firstIndex       uint32
+	streamCount      int // per gateway; 0 for streamsPerGateway
 }
 
 // runLoad returns, in ascending order, the latency of each segment acknowledged after the warm-up.
@@ -151,7 +154,10 @@ func (b *benchmark) runGateway(ctx context.Context, l load, name string, start t
 		return nil, err
 	}
 	defer conn.Close()
-	if err := b.openStreams(conn, name, streamsPerGateway); err != nil {
+	// Both halls get the same segments at the same times.
+	random := rand.New(rand.NewPCG(topology.HashString(name), uint64(l.firstIndex)))
+	streamCount := cmp.Or(l.streamCount, streamsPerGateway)
+	if err := b.openStreams(conn, name, uint64(streamCount)); err != nil {
 		return nil, err
 	}
 	windowSize, end := closedLoopWindow, start.Add(l.warmUp+l.duration)
@@ -186,12 +192,12 @@ func (b *benchmark) runGateway(ctx context.Context, l load, name string, start t
 			return nil, err
 		}
 		if l.rate > 0 {
-			dueAt = dueAt.Add(time.Duration(rand.ExpFloat64() * gatewayCount * segmentBytes / l.rate * float64(time.Second)))
+			dueAt = dueAt.Add(time.Duration(random.ExpFloat64() * gatewayCount * segmentBytes / l.rate * float64(time.Second)))
 			time.Sleep(time.Until(dueAt))
 		} else {
 			dueAt = time.Now()
 		}
-		template, id, index := &b.segments[rand.IntN(len(b.segments))], uint64(count%streamsPerGateway), l.firstIndex+uint32(count/streamsPerGateway)
+		template, id, index := &b.segments[random.IntN(len(b.segments))], uint64(count%streamCount), l.firstIndex+uint32(count/streamCount)
 		dueTimes.Store(template.getExpectedReport(id, index), dueAt)
 		template.send(conn, id, index)
 	}

@@ -74,6 +74,19 @@ type Origin struct {
 	Hall      string        `yaml:"hall,omitempty" help:"a or b"`
 	Shard     int           `yaml:"shard,omitempty" help:"index of the shard, from 0"`
 	Retention time.Duration `yaml:"retention,omitempty" help:"delete segments older than this, such as 30d (default: keep everything)"`
+	Archive   Archive       `yaml:"archive,omitempty"`
+}
+
+// Archive names the S3-compatible storage to which an origin moves recordings. It is off while Bucket is empty.
+type Archive struct {
+	Bucket   string `yaml:"bucket,omitempty" help:"bucket to which recordings move (default: no archive)"`
+	Endpoint string `yaml:"endpoint,omitempty" help:"URL of the S3-compatible storage"`
+	Region   string `yaml:"region,omitempty" help:"region of the bucket (default us-east-1)"`
+	// The credentials have no flags, which other users of the host could read.
+	AccessKeyID     string `yaml:"access_key_id,omitempty"`
+	SecretAccessKey string `yaml:"secret_access_key,omitempty"`
+
+	LocalRetention time.Duration `yaml:"local_retention,omitempty" help:"time on the hall's own disk (default 1h)"`
 }
 
 // Directory holds a replica's settings. Its Advertise must be one of Replicas.

@@ -113,7 +113,7 @@ func (s *session) sendOutlines(request *datesRequest) error {
 		encoder = outlineEncoder{}
 		return s.conn.WaitForQueue(s.ctx, maxQueuedBytes)
 	}
-	for listed, err := range s.Store.IterateEntries(request.getKeys()) {
+	for listed, err := range s.records.IterateEntries(request.getKeys()) {
 		sequence := segment.Sequence(listed.Key.Sequence)
 		if start := sequence - sequence%pageSegmentCount; err == nil && start != blockStart {
 			if blockStart, err = start, sendPage(); err == nil {
@@ -140,7 +140,7 @@ func (s *session) readOutlineBlock(
 	}
 	pages := [][]byte{s.Outlines.getOpenPage(stream, first)}
 	keys := store.Range{Stream: HashOutline(stream), First: uint64(first), Last: uint64(first) + pageSegmentCount - 1}
-	for listed, err := range s.Store.IterateEntries(keys) {
+	for listed, err := range s.records.IterateEntries(keys) {
 		if err != nil {
 			return block, err
 		}

@@ -177,7 +177,7 @@ func (s *session) readLivePicture(_ context.Context, request PictureRequest) (Pi
 // findLiveStill searches back from the latest stored segment of broadcast.
 func (s *session) findLiveStill(request PictureRequest, broadcast *segment.Broadcast) (Picture, error) {
 	stream, epoch := store.HashStream(request.Stream), broadcast.Epoch
-	floor, isFound, err := s.Store.FindFloor(NewKey(stream, epoch, MaxSegmentIndex))
+	floor, isFound, err := s.records.FindFloor(NewKey(stream, epoch, MaxSegmentIndex))
 	if err != nil {
 		return Picture{}, err
 	} else if !isFound || segment.Sequence(floor).Epoch() != epoch {
@@ -202,7 +202,7 @@ func (s *session) findLiveStill(request PictureRequest, broadcast *segment.Broad
 
 // readRendition returns nil for a segment that is absent or unreadable.
 func (s *session) readRendition(key store.Key, rendition int) (*segment.Segment, error) {
-	entries, err := s.Store.List(key.Range(), 1)
+	entries, err := s.records.List(key.Range(), 1)
 	if err != nil || len(entries) == 0 || entries[0].State == store.Expired {
 		return nil, err
 	}

@@ -19,6 +19,7 @@ import (
 type Server struct {
 	Keys      *auth.Keys
 	Store     *store.Store
+	Archive   Archive // may be nil
 	Changes   *ChangeLog
 	Outlines  *OutlineWriter
 	Pacer     *Pacer
@@ -46,6 +47,7 @@ type session struct {
 	conn        *link.Conn
 	ctx         context.Context // ends with conn
 	class       Class
+	records     Records // Archive for replay, if there is one, and otherwise Store
 	feed        *Feed
 	sendAfter   time.Time // pacing of readRequest.rate
 	frameBuffer []byte
@@ -53,7 +55,10 @@ type session struct {
 
 // Serve answers the requests of conn until it fails. The link's options should set Bulk.
 func (s *Server) Serve(conn *link.Conn, class Class) {
-	current := &session{Server: s, conn: conn, class: class, feed: NewFeed(s.Store, s.Changes)}
+	current := &session{Server: s, conn: conn, class: class, records: s.Store, feed: NewFeed(s.Store, s.Changes)}
+	if current.readsArchive() {
+		current.records = s.Archive
+	}
 	defer current.feed.Close()
 	serveRequests(conn, func(ctx context.Context, request wire.Frame) error {
 		current.ctx = ctx

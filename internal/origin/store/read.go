@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"io/fs"
 	"iter"
@@ -30,6 +29,8 @@ type Entry struct {
 	State  State
 	// IsLost: it is Damaged, and the peer hall cannot deliver it either.
 	IsLost bool
+	// IsArchived is never set by a Store. It marks an entry of the archive's catalog.
+	IsArchived bool
 
 	indexed entry
 }
@@ -64,11 +65,14 @@ func (s *Store) HasRetainedSegment(key Key) (bool, error) {
 }
 
 // IterateEntries yields the entries of keys in ascending order, reading the index in pages.
-func (s *Store) IterateEntries(keys Range) iter.Seq2[Entry, error] {
+func (s *Store) IterateEntries(keys Range) iter.Seq2[Entry, error] { return IteratePages(s.List, keys) }
+
+// IteratePages is Store.IterateEntries for any function like Store.List.
+func IteratePages(list func(keys Range, limit int) ([]Entry, error), keys Range) iter.Seq2[Entry, error] {
 	const pageSize = 1024
 	return func(yield func(Entry, error) bool) {
 		for remaining := keys; ; {
-			entries, err := s.List(remaining, pageSize)
+			entries, err := list(remaining, pageSize)
 			if err != nil {
 				yield(Entry{}, err)
 				return
@@ -103,9 +107,14 @@ func (s *Store) GetHighestEpoch() uint32 {
 // Read returns the record of an entry from List, after verifying its checksum. It fails with
 // ErrDamaged or ErrExpired if the bytes are not available.
 func (s *Store) Read(listed Entry) (*Record, error) {
+	return s.ReadInto(listed, make([]byte, listed.indexed.length))
+}
+
+// ReadInto is Read that leaves the encoded record in data, which has Entry.Size bytes. The result aliases data.
+func (s *Store) ReadInto(listed Entry, data []byte) (*Record, error) {
 	file, state := s.files.locate(listed.indexed)
 	if state == Present {
-		data, err := s.readFrameBody(file, listed.indexed)
+		err := s.readFrameBody(file, listed.indexed, data)
 		if err == nil {
 			record, err := ParseRecord(data)
 			if err == nil && s.IsUnverified(listed) {
@@ -138,24 +147,28 @@ func (s *Store) requestRepair(indexed entry) bool {
 	return true
 }
 
-func (s *Store) readFrameBody(file logFile, indexed entry) ([]byte, error) {
-	data, err := s.readBytes(file, indexed, 0, int(indexed.length))
-	if err == nil && crc32.Checksum(data, castagnoli) != indexed.checksum {
-		return nil, ErrDamaged
+func (s *Store) readFrameBody(file logFile, indexed entry, data []byte) error {
+	err := s.readAt(file, indexed, 0, data)
+	if err == nil && ComputeChecksum(data) != indexed.checksum {
+		return ErrDamaged
 	}
-	return data, err
+	return err
 }
 
 // readBytes returns size bytes from offset of an encoded record.
 func (s *Store) readBytes(file logFile, indexed entry, offset, size int) ([]byte, error) {
+	data := make([]byte, size)
+	return data, s.readAt(file, indexed, offset, data)
+}
+
+func (s *Store) readAt(file logFile, indexed entry, offset int, data []byte) error {
 	handle, err := s.fileSystem.OpenFile(file.getName())
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer handle.Close()
-	data := make([]byte, size)
 	_, err = handle.ReadAt(data, int64(indexed.offset)+frameHeaderSize+int64(offset))
-	return data, err
+	return err
 }
 
 // maxHeaderReadSize covers the longest stream name and the header of a segment with the most renditions.
