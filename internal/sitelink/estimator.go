@@ -58,6 +58,8 @@ const (
 	// With a smaller step than minCopyBurstShare gives, short sessions would leave faster than copies are granted.
 	minCopyBurstShare = 0.4
 
+	// Fewer late copies than minLateShare may be those of one slow edge.
+	minLateShare = 0.05
 	// A QueueShare below quietQueueShare shows spare capacity.
 	quietQueueShare = 0.35
 	// Above it the estimate rises by at most maxKnownGrowth in a second.
@@ -143,7 +145,7 @@ func (e *Estimator) Observe(now time.Time, use topology.SiteLinkUse, isAfterCut 
 		burstRate: float64(use.BurstRate), largeRate: float64(max(use.LargeRate, use.BurstRate)),
 	}
 	past := e.recordUse(now, latest)
-	queueShare := use.QueueShare
+	queueShare := getQueueShare(use)
 	isSlow := e.ceiling.updateSlowness(latest)
 	if !use.IsMeasured {
 		queueShare = 0
@@ -180,6 +182,16 @@ func (e *Estimator) Observe(now time.Time, use topology.SiteLinkUse, isAfterCut 
 		budget.ViewerLimits[purpose] = keptShare * max(limit-expectedCopyRate, 0)
 	}
 	return budget
+}
+
+// getQueueShare returns 1 for a link that is full although it does not always queue. The network divides it equally
+// among the connections, so the busiest ones fall behind first, and their media waits in the parents.
+func getQueueShare(use topology.SiteLinkUse) float64 {
+	areCopiesLate := use.LateRate > 0 && float64(use.LateRate) >= minLateShare*float64(use.CopyRate)
+	if areCopiesLate && use.QueueShare > maxQueueShares[PurposeLastResort] {
+		return 1
+	}
+	return use.QueueShare
 }
 
 // expectCopyRate returns the highest recent copyRate. The copies of failed relays return with them, and the viewers

@@ -76,6 +76,8 @@ type Evidence struct {
 	CopyRates, ViewerRates map[string]float64 // by stream
 	// QueueShares has the share of the time in which each subscriber outside the site has seen a queue.
 	QueueShares []float64
+	// LateRate is topology.SiteLinkUse.LateRate.
+	LateRate float64
 	// SentSize is the total of the wire bytes written for both.
 	SentSize float64
 	// IsCut says that most of the subscribers are silent.
@@ -112,6 +114,7 @@ func (s *Share) measureSentRate(now time.Time, size float64) int64 {
 // sumEvidence adds integers, so that the order of a map does not decide the result.
 func (s *Share) sumEvidence(evidence *Evidence) (use topology.SiteLinkUse) {
 	use.QueueShare, use.IsMeasured = selectQueueShare(evidence.QueueShares)
+	use.LateRate = int64(evidence.LateRate)
 	rates := map[string]int64{}
 	for stream, rate := range evidence.CopyRates {
 		use.CopyRate += int64(rate)
@@ -152,6 +155,7 @@ func (s *Share) estimateSiteUse(now time.Time) topology.SiteLinkUse {
 	if s.own.IsMeasured {
 		use.QueueShare, use.IsMeasured = s.own.QueueShare, true
 	}
+	use.LateRate = s.own.LateRate
 	return use
 }
 

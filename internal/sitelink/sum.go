@@ -35,6 +35,7 @@ func SumReports(reports []*topology.Report) (hint topology.SiteLinkHint) {
 		hint.ViewerRate += site.ViewerRate
 		hint.SentRate += site.SentRate
 		hint.LargeRate += site.LargeRate
+		hint.LateRate += site.LateRate
 		burstRates[site.BurstStream] += site.BurstRate
 		if rate := burstRates[site.BurstStream]; rate > hint.BurstRate {
 			hint.BurstRate, hint.BurstStream = rate, site.BurstStream

@@ -12,6 +12,8 @@ type SiteLinkUse struct {
 	BurstStream string `json:"burst_stream,omitempty"`
 	// LargeRate is the part of both that belongs to streams whose segments are large enough to queue.
 	LargeRate int64 `json:"large,omitempty"`
+	// LateRate is the part of CopyRate whose subscribers lag by a segment or more.
+	LateRate int64 `json:"late,omitempty"`
 	// QueueShare is the share of the time in which the link has queued. It is valid only with IsMeasured.
 	QueueShare float64 `json:"queue_share,omitempty"`
 	IsMeasured bool    `json:"measured,omitempty"`
