@@ -135,15 +135,20 @@ export class HlsSession {
    * Returns this session with its current variants and pathways, which needs no token. Rejects with a SessionError.
    * @param {string} rendition name of the highest one to list, or "" for the stream's highest
    * @param {AbortSignal} signal
+   * @param {string[]} [otherRelays] base URLs to try after the pathways. Any owned relay lists the session, which thus
+   *   stays ahead of the queue when all of its holders have failed
    */
-  async renew(rendition, signal) {
+  async renew(rendition, signal, otherRelays = []) {
     if (this.isAtCdn) {
       await this.loadPlaylist(0, "", signal);
       return this;
     }
     const ids = this.#order.filter((id) => id !== CDN_PATHWAY_ID);
     const target = `../index.m3u8?rendition=${encodeURIComponent(rendition)}`;
-    const answer = await this.#race(ids, (id) => new URL(target, this.getPlaylistUrl(0, id)).href, signal);
+    const urls = ids.map((id) => new URL(target, this.getPlaylistUrl(0, id)).href);
+    const path = urls[0].slice(getRelay(urls[0]).length);
+    const candidates = new Set([...urls, ...otherRelays.map((relay) => relay + path)]);
+    const answer = await this.#race([...candidates], (url) => url, signal);
     const session = new HlsSession(await answer.readText(SILENCE_TIMEOUT_MS), answer.url, this.#listener);
     session.#hasListed = this.#hasListed;
     return session;

@@ -160,7 +160,8 @@ export class HlsViewer {
     let isUnreachable = false;
     if (previous) {
       try {
-        return this.#adoptSession(await previous.renew(this.#preference, this.#signal), "resume");
+        const session = await previous.renew(this.#preference, this.#signal, this.#entrance.listRelays());
+        return this.#adoptSession(session, "resume");
       } catch (error) {
         const refusal = error instanceof SessionError ? error.refusal : UNREACHABLE;
         isUnreachable = refusal.code === "unavailable";

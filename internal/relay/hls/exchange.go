@@ -208,11 +208,8 @@ func (s *Server) checkPlacement(e *exchange, now instant) *response {
 		return newClientError(wire.CodeBadRequest, fmt.Errorf("rendition %d is above the session's highest", e.variantIndex))
 	}
 	p := current.placement.Load()
-	// A request that was redirected here is decided anew, or two relays could keep naming each other.
-	// So is one that comes again: its target has failed.
-	isForwarded := p.node != nil && e.hopCount == 0 && !current.wasRedirected(e.name) &&
-		s.isUsableTarget(p.node)
-	if isForwarded && now-instant(current.forwardedSince.Load()) > maxForwardingTime {
+	isForwarded := p.node != nil && current.keepsTarget(e.name, e.hopCount) && s.isUsableTarget(p.node)
+	if isForwarded && e.hopCount == 0 && now-instant(current.forwardedSince.Load()) > maxForwardingTime {
 		if redirect := s.redirectToHolder(e, now); redirect != nil {
 			return redirect
 		}
@@ -237,7 +234,7 @@ func (s *Server) checkPlacement(e *exchange, now instant) *response {
 		return noCapacityResponse
 	}
 	current.mutex.Lock()
-	current.redirected = e.name
+	current.redirected, current.redirectedHopCount = e.name, e.hopCount
 	current.isTargetUntried = !isForwarded
 	current.mutex.Unlock()
 	return e.redirectMedia(p.BaseURL)

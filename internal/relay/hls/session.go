@@ -62,15 +62,16 @@ type session struct {
 	budgetRate   atomic.Int64 // wire bytes per second
 	budgetBucket tokenBucket
 
-	mutex             sync.Mutex
-	route             playlist.Route
-	awaitedSince      instant       // of its first request for a playlist
-	firstNumber       uint64        // of its playlists
-	firstPartedNumber uint64        // see playlist.Media
-	redirected        playlist.Name // the latest media that was redirected to another relay
-	isTargetUntried   bool          // no other media has been redirected to that relay
-	holders           string        // sessionName.holders
-	voucher           string        // sessionName.voucher
+	mutex              sync.Mutex
+	route              playlist.Route
+	awaitedSince       instant       // of its first request for a playlist
+	firstNumber        uint64        // of its playlists
+	firstPartedNumber  uint64        // see playlist.Media
+	redirected         playlist.Name // the latest media that was redirected to another relay
+	redirectedHopCount int           // of the request for that media
+	isTargetUntried    bool          // no other media has been redirected to that relay
+	holders            string        // sessionName.holders
+	voucher            string        // sessionName.voucher
 
 	// Guarded by Server.mutex.
 	entry         *ledger.Entry // of a viewer while placement.isReserved, and otherwise of its playlists alone
@@ -87,13 +88,16 @@ type session struct {
 	ignoredAt instant
 }
 
-// wasRedirected reports whether a request for name repeats the latest one that was redirected. After an error, a player
-// of parts requests their segment from its start.
-func (s *session) wasRedirected(name playlist.Name) bool {
+// keepsTarget reports whether a request for name, after hopCount redirects, goes where the session is placed. Each
+// segment thus follows the previous one to the session's reservation, instead of searching again and leaving another.
+// A request that comes again does not: its target has failed, or has named this relay in turn. Nor does one that is
+// redirected to a relay which has so far been the first to get the session's requests.
+func (s *session) keepsTarget(name playlist.Name, hopCount int) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	isLaterPart := name.Kind == playlist.KindPart && name.PartIndex > s.redirected.PartIndex
-	return name.Sequence == s.redirected.Sequence && !isLaterPart
+	isRepeated := name.Sequence == s.redirected.Sequence && !isLaterPart
+	return !isRepeated && (hopCount == 0 || s.redirectedHopCount > 0)
 }
 
 // matches reports whether r belongs to s, which saves a connection the lookup.
