@@ -1,4 +1,4 @@
-package main
+package audit
 
 import (
 	"bytes"
@@ -83,11 +83,6 @@ func (s *mediaSummary) addTrackFragment(track, fragment []byte) {
 	}
 }
 
-// computeChecksum returns the CRC-32 of a synthetic payload, or of the samples of an MP4 payload.
-func computeChecksum(payload []byte) uint32 {
-	if bytes.HasPrefix(payload, []byte("AUDIT ")) {
-		return crc32.ChecksumIEEE(payload)
-	}
-	summary := summarizeMedia(payload)
-	return summary.trackChecksums[0] ^ summary.trackChecksums[1]
+func (s mediaSummary) getDigest() uint64 {
+	return uint64(s.trackChecksums[0])<<32 | uint64(s.trackChecksums[1])
 }
