@@ -1,5 +1,5 @@
 .DEFAULT_GOAL := help
-.PHONY: test-short test-faults lint-scripts test-upgrade test-saturation audit help build release test-restart test-growth test test-race test-operations test-alerts test-audit fuzz lint test-video chaos simulate-seeds test-mutations bench-edge bench-browser bench-hls bench-clips bench-cdn bench-latency bench-ingest bench-ladder bench-origin bench-archive bench-storm bench-fleet
+.PHONY: build-audit test-scenarios test-short test-faults lint-scripts test-upgrade test-saturation audit help build release test-restart test-growth test test-race test-operations test-alerts test-audit fuzz lint test-video chaos simulate-seeds test-mutations bench-edge bench-browser bench-hls bench-clips bench-cdn bench-latency bench-ingest bench-ladder bench-origin bench-archive bench-storm bench-fleet
 
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null)
 SEED ?= $(shell date +%s)
@@ -42,6 +42,13 @@ test-alerts: ## Test every alert rule; needs promtool
 test-audit: ## Check the promises from outside under overlapping faults, with a fixed seed
 	go test -count 1 ./test/audit -seed 1
 
+build-audit: ## Build bin/audit.test, the independent checker
+	go test -c -o bin/audit.test ./test/audit
+
+test-scenarios: build build-audit ## Run the checker's scenarios side by side; needs root, nft, tc and ffmpeg
+	go run ./test/internal/ffmpeg/install
+	.ci/steps.py scenario-
+
 fuzz: ## Run each fuzz target for FUZZ_TIME, a count such as 20000x or a duration
 	.ci/fuzz $(FUZZ_TIME)
 
@@ -57,13 +64,13 @@ lint: ## Run gofmt, go vet and staticcheck on all Go code
 	go vet -tags vokalo_no_admission ./...
 	go tool staticcheck -tags vokalo_no_admission ./...
 	GOOS=darwin go vet ./...
-	staticcheck=$$(go tool -n staticcheck) && cd test/faults/history/audit && go vet ./... && $$staticcheck ./...
 
 lint-scripts: ## Lint the fault cases and other scripts; needs ruff, shellcheck, luacheck, and `npm ci` in web/
-	shellcheck .ci/* deploy/*.sh
+	shellcheck $(filter-out %.py,$(wildcard .ci/*)) deploy/*.sh
 	luacheck --quiet test/video/obs.lua
-	ruff check --no-cache test/faults
+	ruff check --no-cache test/faults .ci
 	ruff format --no-cache --check test/faults
+	ruff format --no-cache --check --line-length 120 .ci
 	cd test/faults/player && ../../../web/node_modules/.bin/eslint .
 
 test-video: ## Test real encoders, players and the dashboard; needs ffmpeg, OBS, Xvfb, GStreamer, Chromium and npm
