@@ -197,3 +197,23 @@ func TestOverdueSegmentsLeaveOldestFirst(t *testing.T) {
 		t.Error("the segments were not written in descending age")
 	}
 }
+
+func TestRestOfAWriteGoesBeforeOverdueSegments(t *testing.T) {
+	const size, rate, overdueCount = 2000, 10_000, 10
+	r := newBusyRelay(t, rate)
+	viewer := r.addSocket(false)
+	viewer.send(formatRequest("/pending"))
+	r.Do(func() { r.pending[0].StartStream(nil, nil) })
+	viewer.room = size / 2
+	r.Do(func() { r.pending[0].Write(newBody(size), true) })
+	for range overdueCount {
+		r.addSocket(false).send(formatRequest("/pending"))
+		endedAt := r.time.Add(-overdueAge - time.Second)
+		r.Do(func() { r.pending[len(r.pending)-1].RespondWithMedia(newSizedResponse(size), ClassSegment, endedAt) })
+	}
+	viewer.room = size
+	viewer.notify()
+	if r.run(400 * time.Millisecond); viewer.output.Len() != size {
+		t.Errorf("the viewer has %d bytes of its record after 400 ms, expected %d", viewer.output.Len(), size)
+	}
+}
