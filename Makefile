@@ -1,5 +1,5 @@
 .DEFAULT_GOAL := help
-.PHONY: build-audit test-scenarios test-short test-faults lint-scripts test-upgrade test-saturation audit help build release test-restart test-growth test test-race test-operations test-alerts test-audit fuzz lint test-video chaos simulate-seeds test-mutations bench-edge bench-browser bench-hls bench-clips bench-cdn bench-latency bench-ingest bench-ladder bench-origin bench-archive bench-storm bench-fleet
+.PHONY: build-audit test-scenarios test-short test-faults lint-scripts test-upgrade test-saturation audit help build release test-restart test-growth test test-race test-operations test-alerts test-audit fuzz lint test-video chaos simulate-seeds test-mutations bench-edge bench-browser bench-hls bench-clips bench-cdn bench-latency bench-ingest bench-uplink bench-ladder bench-origin bench-archive bench-storm bench-fleet
 
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null)
 SEED ?= $(shell date +%s)
@@ -107,6 +107,9 @@ bench-ingest: build ## Measure sellers per relay core, by each protocol, beside 
 
 bench-ladder: ## Measure reach with and without transcoding, and the delay that it adds to the source; needs ffmpeg
 	go test -v -count $(COUNT) -timeout 30m -tags video,slow -run 'TestLadder(Reach|SourceDelay|ForASlowViewer)' ./test/video
+
+bench-uplink: ## Measure the freezes of a WHIP and an SRT seller at 100 ms and 2% loss; needs six idle cores
+	go test -v -count $(COUNT) -timeout 30m -tags video,slow -run TestLossyUplink ./test/video $(ARGS)
 
 bench-fleet: ## Check the directory's limits with 1,600 relays and 100,000 sellers; needs 16 idle cores
 	go test ./internal/directory -run '^$$' -bench Fleet -benchtime 1x -timeout 20m $(ARGS)

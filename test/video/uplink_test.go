@@ -115,7 +115,7 @@ func (u *lossyUplink) checkPlayback(t *testing.T, c *testCluster, stream string)
 	return viewer
 }
 
-// TestLossyUplink needs about eight idle cores.
+// TestLossyUplink needs about six idle cores.
 func TestLossyUplink(t *testing.T) {
 	const stream = "lossy"
 	t.Run("SRT", func(t *testing.T) {
