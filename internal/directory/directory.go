@@ -245,8 +245,8 @@ func (s *server) Apply(data []byte) (any, error) {
 	return result, nil
 }
 
-// EncodeSnapshot implements replica.StateMachine. It needs no lock, because it runs in the only writer's goroutine.
-func (s *server) EncodeSnapshot() ([]byte, error) { return s.state.EncodeSnapshot() }
+// CaptureSnapshot implements replica.StateMachine. It needs no lock, because it runs in the only writer's goroutine.
+func (s *server) CaptureSnapshot() func() ([]byte, error) { return s.state.CaptureSnapshot() }
 
 // RestoreSnapshot implements replica.StateMachine.
 func (s *server) RestoreSnapshot(data []byte) error {

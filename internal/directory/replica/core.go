@@ -28,6 +28,9 @@ const (
 // ErrNotLeader means that the request had no effect, because this replica is not the leader of the expected term.
 var ErrNotLeader = errors.New("this replica is not the leader")
 
+// ErrSnapshotPending is a result of Host.EncodeSnapshot.
+var ErrSnapshotPending = errors.New("the snapshot is still being encoded")
+
 // Config describes one replica.
 type Config struct {
 	ID           uint8 // from 1 to ReplicaCount
@@ -47,7 +50,8 @@ type Host interface {
 	Send(envelope Envelope)
 	// Apply executes one committed proposal.
 	Apply(data []byte) error
-	// EncodeSnapshot returns the state after all applied proposals.
+	// EncodeSnapshot returns the state after all applied proposals. It may return ErrSnapshotPending instead. Each Flush
+	// then calls it again, until it returns the state as of the first call.
 	EncodeSnapshot() ([]byte, error)
 	// RestoreSnapshot replaces the state. Empty data is the initial state.
 	RestoreSnapshot(data []byte) error
@@ -80,6 +84,7 @@ type Core struct {
 	restored      bool
 	applied       Position
 	snapshotIndex uint64
+	encodingIndex uint64 // of the pending snapshot, or 0
 	silentTicks   int
 	campaignTicks int // the value of silentTicks at which to campaign
 }

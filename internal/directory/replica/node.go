@@ -28,7 +28,8 @@ var ErrOutcomeUnknown = errors.New("leadership ended before the proposal was com
 type StateMachine interface {
 	// Apply executes a command and returns the result for its proposer. An error stops the replica.
 	Apply(command []byte) (any, error)
-	EncodeSnapshot() ([]byte, error)
+	// CaptureSnapshot returns a function that encodes the present state. Another goroutine calls it.
+	CaptureSnapshot() func() ([]byte, error)
 	// RestoreSnapshot replaces the state. Empty data is the initial state.
 	RestoreSnapshot(data []byte) error
 }
@@ -213,6 +214,32 @@ type nodeHost struct {
 	StateMachine
 	send    func(Envelope)
 	waiters map[uint64]chan outcome
+	// snapshots receives the result of the encoding that is in progress. It is nil if there is none.
+	snapshots chan encodedSnapshot
+}
+
+type encodedSnapshot struct {
+	data []byte
+	err  error
+}
+
+// EncodeSnapshot works in the background, since Raft would otherwise stand still for most of an election timeout.
+func (h *nodeHost) EncodeSnapshot() ([]byte, error) {
+	if h.snapshots == nil {
+		encode, snapshots := h.CaptureSnapshot(), make(chan encodedSnapshot, 1)
+		h.snapshots = snapshots
+		go func() {
+			data, err := encode()
+			snapshots <- encodedSnapshot{data, err}
+		}()
+	}
+	select {
+	case snapshot := <-h.snapshots:
+		h.snapshots = nil
+		return snapshot.data, snapshot.err
+	default:
+		return nil, ErrSnapshotPending
+	}
 }
 
 // addWaiter returns command behind a new request ID, whose outcome done will receive.
