@@ -213,6 +213,7 @@ func (f *fleet) startRelay(relayIndex int) {
 		return report
 	})
 	if tier == topology.TierCentral {
+		node.acceptsRanges = true
 		f.gateways = append(f.gateways, node)
 	}
 }

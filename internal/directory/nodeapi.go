@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -164,14 +165,13 @@ func (t *term) serveHeartbeat(ctx context.Context, peer auth.Identity, body []by
 	}
 	defer slot.release()
 	heartbeat := new(protocol.Heartbeat)
-	if err := protocol.ParseBody(body, heartbeat); err != nil {
+	if err := cmp.Or(protocol.ParseBody(body, heartbeat), heartbeat.Unpack()); err != nil {
 		return nil, fmt.Errorf("%w: %w", state.ErrInvalid, err)
 	}
 	if err := checkCaller(peer, heartbeat.NodeID); err != nil {
 		return nil, err
 	}
 	t.metrics.heartbeats.Inc()
-	leader.SortReports(heartbeat.Report.Streams)
 	t.mutex.Lock()
 	inheritance := t.tracker.PlanInheritance(t.state, peer.Tier, heartbeat)
 	t.mutex.Unlock()
@@ -266,7 +266,7 @@ func (t *term) answerHeartbeat(
 	session := t.tracker.GetSession(t.state.Nodes[heartbeat.NodeID])
 	session.IsDisconnected, _ = ctx.Value(connectionKey{}).(*atomic.Bool)
 	t.recordEvents(heartbeat)
-	reply.Term = t.number
+	reply.Term, reply.AcceptsPackedStreams = t.number, t.state.HasVersion(state.Version4)
 	reply.Cues = t.tracker.GetCueBoard().TakeCues(t.state, session, time.Now())
 	if role == topology.RoleOrigin {
 		encodeCheckpoint = t.tracker.PrepareCheckpoint(t.state, heartbeat.Report.Checkpoint)

@@ -2,6 +2,7 @@ package topology
 
 import (
 	"errors"
+	"strings"
 	"time"
 )
 
@@ -135,6 +136,9 @@ type StreamReport struct {
 	// AwaitsUpgrade: the broadcaster sends only its lowest rendition. The reply then has the stream's audience.
 	AwaitsUpgrade bool `json:"awaits_upgrade,omitempty"`
 }
+
+// CompareStreamReports orders reports by name.
+func CompareStreamReports(a, b StreamReport) int { return strings.Compare(a.Stream, b.Stream) }
 
 // BitrateRange is the declared bit/s of a broadcast's lowest and highest renditions. Its zero value means unknown.
 type BitrateRange struct {

@@ -29,12 +29,13 @@ const requestTimeout = 15 * time.Second
 type Agent struct {
 	*Session // only Run may call the methods that are not safe for concurrent use
 
-	listen     string // config.Node.Listen
-	client     *leaderClient
-	cache      viewCache
-	cachedView *topology.View // as of New; may be nil
-	changes    signal
-	wake       chan struct{}
+	listen       string // config.Node.Listen
+	client       *leaderClient
+	cache        viewCache
+	cachedView   *topology.View // as of New; may be nil
+	changes      signal
+	wake         chan struct{}
+	packsStreams bool // as of the latest reply; owned by Run
 	// isSealed is set by the relay's report, and isSealSaved once the cache has that seal.
 	isSealed, isSealSaved atomic.Bool
 
@@ -167,7 +168,7 @@ func (a *Agent) Run(ctx context.Context, reporter topology.Reporter) error {
 		err := a.runRound(ctx, reportWithPause, results, func(attempt Attempt) {
 			if attempt.Heartbeat != heartbeat {
 				heartbeat = attempt.Heartbeat
-				encodeOnce = sync.OnceValues(func() ([]byte, error) { return protocol.EncodeBody(attempt.Heartbeat) })
+				encodeOnce = newHeartbeatEncoder(heartbeat, a.packsStreams)
 			}
 			encode := encodeOnce
 			workers.Go(func() { a.client.sendHeartbeat(roundContext, attempt, encode, results) })
@@ -178,6 +179,16 @@ func (a *Agent) Run(ctx context.Context, reporter topology.Reporter) error {
 		}
 	}
 	return nil
+}
+
+// newHeartbeatEncoder returns a function that encodes heartbeat once for all attempts of its round.
+func newHeartbeatEncoder(heartbeat *protocol.Heartbeat, packsStreams bool) func() ([]byte, error) {
+	return sync.OnceValues(func() ([]byte, error) {
+		if packsStreams {
+			return protocol.EncodeBody(heartbeat.Pack())
+		}
+		return protocol.EncodeBody(heartbeat)
+	})
 }
 
 // runRound waits until a heartbeat is due, and returns once the leader has answered it or its time is over.
@@ -194,6 +205,7 @@ func (a *Agent) runRound(ctx context.Context, reporter topology.Reporter, result
 			a.RequestReport()
 		case result := <-results:
 			if result.err == nil { // first, so that an activated relay never lacks them
+				a.packsStreams = result.reply.AcceptsPackedStreams
 				a.applyTicketKeys(result.reply.TicketKeys)
 				a.renewCertificate(result.reply.Certificates)
 				a.keys.ApplySignedTrust(result.reply.SignedTrust)

@@ -117,6 +117,7 @@ type Tracker struct {
 	assessment     healthscore.Assessment
 	headroomClaims headroomClaims
 	rangeLimiter   rangeLimiter
+	origins        originCache
 
 	// hasPredecessor: a node has shown that the cluster has had another directory, or a later leader.
 	hasPredecessor bool

@@ -53,6 +53,8 @@ type Heartbeat struct {
 	CachedRevision uint64 `json:"cached_revision,omitempty"`
 	// HasStreams distinguishes an empty Report.Streams from an omitted one.
 	HasStreams bool `json:"has_streams,omitempty"`
+	// PackedStreams has some of Report.Streams, and replaces HasStreams; see Pack.
+	PackedStreams []byte `json:"packed_streams,omitempty"`
 	// VoucherRecipientIDs are the relays for which this relay lacks a voucher key.
 	VoucherRecipientIDs []string `json:"voucher_recipients,omitempty"`
 	// EnrollmentAuthority is that of auth.Keys.GetEnrollmentAuthority.
@@ -79,6 +81,8 @@ type HeartbeatReply struct {
 	Revision    uint64 `json:"revision"`
 	// Term is the leader's Raft term, or 0 up to release 547cd82.
 	Term uint64 `json:"term,omitempty"`
+	// AcceptsPackedStreams: every replica reads Heartbeat.PackedStreams.
+	AcceptsPackedStreams bool `json:"packs,omitempty"`
 	// WallTime, for an origin, is the median of the cluster's wall clocks in Unix milliseconds, or 0 up to release 547cd82.
 	WallTime int64 `json:"wall_time,omitempty"`
 	// IsAdopting: a restored directory has yet to commit Heartbeat.PreviousStreams, which its next leader would lack.

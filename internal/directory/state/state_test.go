@@ -157,7 +157,47 @@ func FuzzApply(f *testing.F) {
 		if second, _ := restored.EncodeSnapshot(); !bytes.Equal(first, second) {
 			t.Fatal("the restored state has a different snapshot")
 		}
+		captured, err := s.CaptureSnapshot()()
+		if err != nil || !s.HasVersion(state.Version4) && !bytes.Equal(first, captured) {
+			t.Fatalf("the captured snapshot differs, with error %v", err)
+		}
 	})
+}
+
+func TestCapturedSnapshotHasNoLaterChange(t *testing.T) {
+	for _, version := range []int{state.Version3, state.Version4} {
+		s := newState()
+		s.Apply(state.Command{Upgrade: version})
+		s.Apply(state.Command{Identify: &state.Identity{ClusterID: "cluster", DirectoryID: "directory"}})
+		runShow := func(stream string, bootID uint64) {
+			started := state.Event{Type: state.EventStarted, Stream: stream, Show: 1, Epoch: 1}
+			for _, command := range []state.Command{
+				makeActivation("c0", topology.TierCentral, bootID, bootID-1),
+				{Open: &state.Open{Stream: stream, NamesShow: true}},
+				{UpdateShows: &state.ShowUpdate{Changes: []state.ShowChange{{Event: started}}, Receivers: []string{"shop"}}},
+				{DeleteRecordings: &stream},
+			} {
+				if err := s.Apply(command).Err; err != nil {
+					t.Fatal(err)
+				}
+			}
+		}
+		runShow("before", 1)
+		expected, _ := s.EncodeSnapshot()
+		encode := s.CaptureSnapshot()
+		runShow("after", 2)
+		data, err := encode()
+		if isJSON := bytes.HasPrefix(data, []byte("{")); err != nil || isJSON != (version == state.Version3) {
+			t.Fatalf("version %d: the snapshot starts with %.2q, error %v", version, data, err)
+		}
+		restored, err := state.DecodeSnapshot(data)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if actual, _ := restored.EncodeSnapshot(); !bytes.Equal(actual, expected) {
+			t.Errorf("version %d: got %s, expected %s", version, actual, expected)
+		}
+	}
 }
 
 // FuzzDecodeSnapshot checks that the encoding of any accepted snapshot is canonical.
