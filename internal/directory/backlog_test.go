@@ -41,7 +41,7 @@ func BenchmarkOpenBacklog(b *testing.B) {
 		if *killsLeader {
 			leader := f.findLeader()
 			leader.kill()
-			f.processes = slices.DeleteFunc(f.processes, func(process *replicaProcess) bool { return process == leader })
+			f.processes = slices.DeleteFunc(f.processes, func(other *replicaProcess) bool { return other == leader })
 			term++
 		}
 		var sellers, observers sync.WaitGroup
@@ -93,11 +93,13 @@ func (f *fleet) retryOpen(ctx context.Context, index int) bool {
 	return false
 }
 
-// timeCommands commits an operator's command each second until ctx ends, as a launch does, and returns the longest delay.
+// timeCommands commits an operator's command each second until ctx ends, as a launch does, and returns the longest
+// delay.
 func (f *fleet) timeCommands(ctx context.Context) (slowest time.Duration) {
 	for ; ctx.Err() == nil; time.Sleep(time.Second) {
 		start := time.Now()
-		sale := admin.Sale{Stream: f.streams[0], Opens: start.Add(time.Hour), Ends: start.Add(2 * time.Hour), ExpectedViewers: 1}
+		opens := start.Add(time.Hour)
+		sale := admin.Sale{Stream: f.streams[0], Opens: opens, Ends: opens.Add(time.Hour), ExpectedViewers: 1}
 		if _, err := f.cluster.admin.AddSale(ctx, sale); err != nil && ctx.Err() == nil {
 			f.b.Errorf("add a sale: %v", err)
 		}
@@ -112,7 +114,8 @@ func (f *fleet) printProgress(ctx context.Context, grantCount *atomic.Int64) {
 		line := fmt.Sprintf("%4.1f s %5d grants; cores and goroutines:", time.Since(start).Seconds(), grantCount.Load())
 		for index, process := range f.processes {
 			usage := process.readUsage()
-			coreCount := (usage.CPUTime - previous[index].CPUTime).Seconds() / usage.ReadAt.Sub(previous[index].ReadAt).Seconds()
+			elapsed := usage.ReadAt.Sub(previous[index].ReadAt)
+			coreCount := (usage.CPUTime - previous[index].CPUTime).Seconds() / elapsed.Seconds()
 			line, previous[index] = line+fmt.Sprintf("  %.2f %5d", coreCount, usage.GoroutineCount), usage
 		}
 		fmt.Println(line)

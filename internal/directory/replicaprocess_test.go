@@ -26,7 +26,7 @@ const replicaVariable = "VOKALO_TEST_REPLICA"
 var (
 	// On shared cores the agents preempt a replica while it holds the mutex.
 	replicaCores     = flag.String("replica-cores", "", "cores of the benchmarks' replicas, as for taskset")
-	profileDirectory = flag.String("replica-profiles", "", "directory that receives each replica's log and CPU profiles")
+	profileDirectory = flag.String("replica-profiles", "", "directory for each replica's log and CPU profiles")
 )
 
 // replicaProcess is a replica with a scheduler and a garbage collector of its own, as in production.
@@ -123,7 +123,8 @@ func TestReplicaProcess(t *testing.T) {
 			pprof.StopCPUProfile()
 		}
 		if request.ProfileName != "" && *profileDirectory != "" {
-			profile, err := os.Create(fmt.Sprintf("%s/%s-%s.pprof", *profileDirectory, request.ProfileName, settings.ID))
+			path := fmt.Sprintf("%s/%s-%s.pprof", *profileDirectory, request.ProfileName, settings.ID)
+			profile, err := os.Create(path)
 			requireNoError(t, errors.Join(err, pprof.StartCPUProfile(profile)))
 		}
 		var usage syscall.Rusage

@@ -119,7 +119,8 @@ func (t *term) encodeCommand(command state.Command) ([]byte, error) {
 		return nil, fmt.Errorf("%w: %w", state.ErrInvalid, err)
 	}
 	if size := len(data); size > maxCommandBytes {
-		return nil, fmt.Errorf("%w: the command has %d bytes, and the limit is %d", state.ErrInvalid, size, maxCommandBytes)
+		return nil, fmt.Errorf("%w: the command has %d bytes, and the limit is %d",
+			state.ErrInvalid, size, maxCommandBytes)
 	}
 	return data, nil
 }

@@ -64,7 +64,8 @@ func runSellers(t *testing.T, queue *callQueue, sellerCount int, duration time.D
 	return int(answeredCount.Load())
 }
 
-// The leader has one processor, and spends as much on a request as on two calls. It finishes what callers have given up.
+// The leader has one processor, and spends as much on a request as on two calls. It finishes what callers have
+// given up.
 func TestBacklogOfSellersIsServedAtTheLeadersRate(t *testing.T) {
 	const duration = 20 * time.Second
 	for _, callCost := range []time.Duration{time.Millisecond, 4 * time.Millisecond} {
@@ -79,7 +80,7 @@ func TestBacklogOfSellersIsServedAtTheLeadersRate(t *testing.T) {
 			sellerCount := 6000
 			expected := min(sellerCount, int(duration/callCost)*8/10)
 			if count := runSellers(t, queue, sellerCount, duration); count < expected {
-				t.Errorf("at %v for each call, %d sellers were answered, expected at least %d", callCost, count, expected)
+				t.Errorf("at %v a call, %d sellers were answered, expected at least %d", callCost, count, expected)
 			}
 		})
 	}

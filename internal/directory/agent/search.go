@@ -19,8 +19,8 @@ const (
 	// Within a round a replica is asked again after retryInterval, or after outageRetryInterval if the last round failed.
 	retryInterval       = 250 * time.Millisecond
 	outageRetryInterval = 750 * time.Millisecond
-	// An edge waits at least retryIntervalPerNode for each node of its view, up to its heartbeat interval. A search then
-	// costs a replica no more than leading does.
+	// An edge waits at least retryIntervalPerNode for each node of its view, up to its heartbeat interval. A search
+	// then costs a replica no more than leading does.
 	retryIntervalPerNode = 2 * time.Millisecond
 )
 

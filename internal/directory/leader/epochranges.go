@@ -51,8 +51,31 @@ func (t *Tracker) SelectEpochCount(replicated *state.State, request *protocol.Op
 // supportsEpochRanges reports whether every replica and every origin does. An origin of the previous release would end
 // a broadcast at the second epoch of its grant. One that is down is taken to be as it was at the last range.
 func (t *Tracker) supportsEpochRanges(replicated *state.State) bool {
-	origins := t.origins.listNodes(replicated)
-	for _, node := range origins {
+	basis := rangeSupportBasis{replicated, replicated.Revision, replicated.HasEpochRanges}
+	if t.rangeSupport.basis != basis {
+		t.rangeSupport = rangeSupport{basis, t.doOriginsAcceptRanges(replicated)}
+	}
+	return t.rangeSupport.isAccepted && replicated.HasVersion(state.Version4)
+}
+
+// rangeSupport spares each open a scan of all nodes. RecordHeartbeat clears it when an origin's answer changes.
+type rangeSupport struct {
+	basis      rangeSupportBasis
+	isAccepted bool
+}
+
+type rangeSupportBasis struct {
+	replicated     *state.State
+	revision       uint64
+	hasEpochRanges bool
+}
+
+func (t *Tracker) doOriginsAcceptRanges(replicated *state.State) bool {
+	originCount := 0
+	for _, node := range replicated.Nodes {
+		if node.Role != topology.RoleOrigin {
+			continue
+		}
 		isSupported := replicated.HasEpochRanges
 		if session := t.GetSession(node); session != nil && session.Reported {
 			isSupported = session.Report.AcceptsEpochRanges
@@ -60,25 +83,7 @@ func (t *Tracker) supportsEpochRanges(replicated *state.State) bool {
 		if !isSupported {
 			return false
 		}
+		originCount++
 	}
-	return len(origins) > 0 && replicated.HasVersion(state.Version4)
-}
-
-// originCache spares each open a scan of all nodes.
-type originCache struct {
-	replicated *state.State
-	revision   uint64
-	nodes      []*state.Node
-}
-
-func (c *originCache) listNodes(replicated *state.State) []*state.Node {
-	if c.replicated != replicated || c.revision != replicated.Revision {
-		*c = originCache{replicated: replicated, revision: replicated.Revision}
-		for _, node := range replicated.Nodes {
-			if node.Role == topology.RoleOrigin {
-				c.nodes = append(c.nodes, node)
-			}
-		}
-	}
-	return c.nodes
+	return originCount > 0
 }

@@ -219,7 +219,7 @@ func (t *Tracker) PlanShows(
 			update.Changes = append(update.Changes, change)
 		}
 		_, hasAdoption := update.Adopted[name]
-		dependsOnTime := situation.isOpen && !input.isLive || input.isLive && !input.isCurrent
+		dependsOnTime := situation.isOpen && !input.isLive || situation.show.IsInterrupted && !input.isCurrent
 		if change.Type != "" || hasAdoption || dependsOnTime || situation.isSlow {
 			t.showScan.unsettled = append(t.showScan.unsettled, name)
 		}

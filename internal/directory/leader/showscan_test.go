@@ -21,11 +21,12 @@ func TestPlanShowsFindsWhatAScanOfAllStreamsFinds(t *testing.T) {
 		replicated.Apply(state.Command{Upgrade: state.LatestVersion})
 		nodes := []topology.Node{
 			{ID: "a", Role: topology.RoleOrigin, Hall: "a"}, {ID: "b", Role: topology.RoleOrigin, Hall: "b"},
-			{ID: "gateway", Role: topology.RoleRelay, Tier: topology.TierCentral, Region: "site", PublicURL: "http://host"},
+			{ID: "gateway", Role: topology.RoleRelay, Tier: topology.TierCentral, PublicURL: "http://host"},
 		}
 		for _, node := range nodes {
 			node.Address, node.IngressRate, node.EgressRate = "host:1", 1, 1
-			if err := replicated.Apply(state.Command{Activate: &state.Activation{Node: node, BootID: 1}}).Err; err != nil {
+			activation := &state.Activation{Node: node, BootID: 1}
+			if err := replicated.Apply(state.Command{Activate: activation}).Err; err != nil {
 				t.Fatal(err)
 			}
 		}

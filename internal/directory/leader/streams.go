@@ -104,7 +104,8 @@ func (s *Session) FindStream(stream string) (topology.StreamReport, bool) {
 }
 
 func findReport(reports []topology.StreamReport, stream string) (topology.StreamReport, bool) {
-	index, isFound := slices.BinarySearchFunc(reports, topology.StreamReport{Stream: stream}, topology.CompareStreamReports)
+	target := topology.StreamReport{Stream: stream}
+	index, isFound := slices.BinarySearchFunc(reports, target, topology.CompareStreamReports)
 	if !isFound {
 		return topology.StreamReport{}, false
 	}

@@ -117,7 +117,7 @@ type Tracker struct {
 	assessment     healthscore.Assessment
 	headroomClaims headroomClaims
 	rangeLimiter   rangeLimiter
-	origins        originCache
+	rangeSupport   rangeSupport
 
 	// hasPredecessor: a node has shown that the cluster has had another directory, or a later leader.
 	hasPredecessor bool
@@ -163,6 +163,9 @@ func (t *Tracker) GetStreamTotals() StreamTotals { return t.streams }
 func (t *Tracker) RecordHeartbeat(node *state.Node, revision uint64, report topology.Report, hasStreams bool, now time.Duration) {
 	session := t.openSession(node, now)
 	session.recordResumes(&report, now)
+	if !session.Reported || report.AcceptsEpochRanges != session.Report.AcceptsEpochRanges {
+		t.rangeSupport = rangeSupport{}
+	}
 	if hasStreams {
 		t.replaceStreams(session, report.Streams)
 		session.endedEpochs, session.storedEnds, session.hasStreams = report.EndedEpochs, report.StoredEnds, true

@@ -24,7 +24,8 @@ func TestPackedHeartbeatLosesNoField(t *testing.T) {
 	packedCount := 0
 	rapid.Check(t, func(t *rapid.T) {
 		heartbeat := protocol.Heartbeat{HasStreams: true}
-		for _, name := range rapid.SliceOfDistinct(rapid.StringMatching(`[ab]{1,4}(x{260})?`), rapid.ID).Draw(t, "names") {
+		names := rapid.SliceOfDistinct(rapid.StringMatching(`[ab]{1,4}(x{260})?`), rapid.ID)
+		for _, name := range names.Draw(t, "names") {
 			var report topology.StreamReport
 			if setRandomFields(t, &report); rapid.Bool().Draw(t, "has ingest") {
 				report.Ingest = new(topology.IngestReport)
@@ -50,7 +51,8 @@ func TestPackedHeartbeatLosesNoField(t *testing.T) {
 
 func FuzzUnpack(f *testing.F) {
 	streams := []topology.StreamReport{
-		{Stream: "shop-1", Viewers: 3, ParentRate: 1e5}, {Stream: "shop-2", Ingest: &topology.IngestReport{FrameRate: 30}},
+		{Stream: "shop-1", Viewers: 3, ParentRate: 1e5},
+		{Stream: "shop-2", Ingest: &topology.IngestReport{FrameRate: 30}},
 	}
 	f.Add(protocol.Heartbeat{HasStreams: true, Report: topology.Report{Streams: streams}}.Pack().PackedStreams)
 	f.Fuzz(func(t *testing.T, data []byte) {

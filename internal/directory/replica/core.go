@@ -50,8 +50,8 @@ type Host interface {
 	Send(envelope Envelope)
 	// Apply executes one committed proposal.
 	Apply(data []byte) error
-	// EncodeSnapshot returns the state after all applied proposals. It may return ErrSnapshotPending instead. Each Flush
-	// then calls it again, until it returns the state as of the first call.
+	// EncodeSnapshot returns the state after all applied proposals. It may return ErrSnapshotPending instead. Each
+	// Flush then calls it again, until it returns the state as of the first call.
 	EncodeSnapshot() ([]byte, error)
 	// RestoreSnapshot replaces the state. Empty data is the initial state.
 	RestoreSnapshot(data []byte) error

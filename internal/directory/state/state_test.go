@@ -171,10 +171,11 @@ func TestCapturedSnapshotHasNoLaterChange(t *testing.T) {
 		s.Apply(state.Command{Identify: &state.Identity{ClusterID: "cluster", DirectoryID: "directory"}})
 		runShow := func(stream string, bootID uint64) {
 			started := state.Event{Type: state.EventStarted, Stream: stream, Show: 1, Epoch: 1}
+			changes := []state.ShowChange{{Event: started}}
 			for _, command := range []state.Command{
 				makeActivation("c0", topology.TierCentral, bootID, bootID-1),
 				{Open: &state.Open{Stream: stream, NamesShow: true}},
-				{UpdateShows: &state.ShowUpdate{Changes: []state.ShowChange{{Event: started}}, Receivers: []string{"shop"}}},
+				{UpdateShows: &state.ShowUpdate{Changes: changes, Receivers: []string{"shop"}}},
 				{DeleteRecordings: &stream},
 			} {
 				if err := s.Apply(command).Err; err != nil {
