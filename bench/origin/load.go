@@ -126,6 +126,15 @@ func (b *benchmark) runLoad(l load) ([]time.Duration, error) {
 	return slices.Sorted(slices.Values(slices.Concat(latencies...))), err
 }
 
+// receiveAnswer skips the timeline's entries, which a hall sends for each opened stream.
+func receiveAnswer(conn *link.Conn) (wire.Frame, error) {
+	for {
+		if frame, err := conn.Receive(); err != nil || frame.Type != wire.TypeTimeline {
+			return frame, err
+		}
+	}
+}
+
 // openStreams opens IDs 0 to count-1 as resumes, which admission does not limit.
 func (b *benchmark) openStreams(conn *link.Conn, prefix string, count uint64) error {
 	for id := range count {
@@ -137,7 +146,7 @@ func (b *benchmark) openStreams(conn *link.Conn, prefix string, count uint64) er
 		conn.Send(request)
 	}
 	for range count {
-		frame, err := conn.Receive()
+		frame, err := receiveAnswer(conn)
 		if err != nil {
 			return err
 		}
@@ -219,7 +228,7 @@ func (b *benchmark) runGateway(ctx context.Context, l load, name string, start t
 
 func receiveReports(conn *link.Conn, dueTimes *sync.Map, onReport func(dueAt time.Time)) error {
 	for {
-		frame, err := conn.Receive()
+		frame, err := receiveAnswer(conn)
 		if err != nil {
 			return err
 		}

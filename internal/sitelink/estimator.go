@@ -99,6 +99,8 @@ type Budget struct {
 	AreCopiesShort bool
 	// ExcessCopyShare of the copies must end.
 	ExcessCopyShare float64
+
+	recordingStep recordingStep
 }
 
 // NewUnlimitedBudget returns the budget of a relay whose viewers do not cross the link.
@@ -114,6 +116,7 @@ func NewUnlimitedBudget() Budget {
 type pastUse struct {
 	at                                   time.Time
 	rate, sentRate, burstRate, largeRate float64
+	recordingRate                        float64
 }
 
 // Estimator derives a Budget from the link's load and queue.
@@ -143,6 +146,7 @@ func (e *Estimator) Observe(now time.Time, use topology.SiteLinkUse, isAfterCut 
 	latest := pastUse{
 		at: now, rate: copyRate + float64(use.ViewerRate), sentRate: float64(use.SentRate),
 		burstRate: float64(use.BurstRate), largeRate: float64(max(use.LargeRate, use.BurstRate)),
+		recordingRate: float64(use.RecordingRate),
 	}
 	past := e.recordUse(now, latest)
 	queueShare := getQueueShare(use)
@@ -162,6 +166,7 @@ func (e *Estimator) Observe(now time.Time, use topology.SiteLinkUse, isAfterCut 
 	budget.IsSaturated = e.ceiling.update(latest, past, elapsed, queueShare)
 	if e.DeclaredRate == 0 && use.IsMeasured {
 		e.limitByQueueShare(&budget, past, elapsed)
+		budget.recordingStep = e.planRecordingStep(past)
 	}
 	if e.DeclaredRate > 0 {
 		budget.limitByRate(e.DeclaredRate, e.DeclaredRate)

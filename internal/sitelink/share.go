@@ -44,6 +44,8 @@ type Share struct {
 	samples []ownSample // oldest first
 	cutAt   time.Time
 
+	recordings recordingMeter
+
 	areSubscribersUnsteady bool
 	excessSince, endedAt   time.Time // of the first and the latest round of endings
 
@@ -80,6 +82,8 @@ type Evidence struct {
 	LateRate float64
 	// SentSize is the total of the wire bytes written for both.
 	SentSize float64
+	// RecordingSize is that of the recordings which this relay has sent, or let its children read from the halls.
+	RecordingSize float64
 	// IsCut says that most of the subscribers are silent.
 	IsCut bool
 	// AreSubscribersUnsteady says that most of them find several sources late, and not only this relay.
@@ -98,6 +102,8 @@ func (s *Share) Observe(now time.Time, evidence *Evidence) {
 	s.areSubscribersUnsteady = evidence.AreSubscribersUnsteady
 	s.own = s.sumEvidence(evidence)
 	s.own.SentRate = s.measureSentRate(now, evidence.SentSize)
+	s.recordings.addSample(now, evidence.RecordingSize)
+	s.own.RecordingRate = int64(s.recordings.getRate(0))
 	s.budget = s.Estimator.Observe(now, s.estimateSiteUse(now), now.Sub(s.cutAt) < backlogTime)
 }
 
@@ -151,6 +157,7 @@ func (s *Share) estimateSiteUse(now time.Time) topology.SiteLinkUse {
 	use.ViewerRate = max(use.ViewerRate+addedRate, s.own.ViewerRate)
 	use.BurstRate = max(use.BurstRate+min(addedBurstRate, addedRate), s.own.BurstRate)
 	use.SentRate = max(use.SentRate+int64(float64(s.own.SentRate-s.ownAtHint.SentRate)/s.Weight), s.own.SentRate)
+	use.RecordingRate = s.own.RecordingRate
 	use.LargeRate = min(use.LargeRate, use.CopyRate+use.ViewerRate)
 	if s.own.IsMeasured {
 		use.QueueShare, use.IsMeasured = s.own.QueueShare, true

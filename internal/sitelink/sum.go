@@ -33,6 +33,7 @@ func SumReports(reports []*topology.Report) (hint topology.SiteLinkHint) {
 		}
 		hint.CopyRate += site.CopyRate
 		hint.ViewerRate += site.ViewerRate
+		hint.RecordingRate += site.RecordingRate
 		hint.SentRate += site.SentRate
 		hint.LargeRate += site.LargeRate
 		hint.LateRate += site.LateRate

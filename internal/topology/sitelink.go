@@ -7,6 +7,8 @@ type SiteLinkUse struct {
 	ViewerRate int64 `json:"viewers,omitempty"` // of the central relays' own viewers
 	// SentRate has been written for both in the latest second. It is lower than their sum while the link is short.
 	SentRate int64 `json:"sent,omitempty"`
+	// RecordingRate has been sent beside SentRate in the latest 3 s. It reserves nothing.
+	RecordingRate int64 `json:"recordings,omitempty"`
 	// BurstRate is the part of both that belongs to BurstStream, the stream with the highest such rate.
 	BurstRate   int64  `json:"burst,omitempty"`
 	BurstStream string `json:"burst_stream,omitempty"`

@@ -1,11 +1,13 @@
 package history
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/cue"
+	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/media"
 	"github.com/vokalo-live/vokalo/internal/origin/store"
 	"github.com/vokalo-live/vokalo/internal/segment"
@@ -80,6 +82,15 @@ func (e *outlineEncoder) putUints(values ...uint64) {
 	}
 }
 
+// sendPage sends what has been put, if anything, and starts another page.
+func (e *outlineEncoder) sendPage(ctx context.Context, conn *link.Conn) error {
+	if len(e.data) > 0 {
+		conn.SendWithPayload(wire.AppendFrameHeader(nil, typePart, len(e.data)), e.data)
+	}
+	*e = outlineEncoder{}
+	return conn.WaitForQueue(ctx, maxQueuedBytes)
+}
+
 // appendOutlines decodes a page of epoch.
 func appendOutlines(outlines []Outline, epoch uint32, page []byte) ([]Outline, error) {
 	d, end := wire.NewDecoder(wire.Frame{Type: typePart, Body: page}), int64(0)
@@ -106,17 +117,10 @@ func (s *session) sendOutlines(request *datesRequest) error {
 	var block [pageSegmentCount]*Outline
 	var blockStart segment.Sequence
 	var encoder outlineEncoder
-	sendPage := func() error {
-		if len(encoder.data) > 0 {
-			s.conn.SendWithPayload(wire.AppendFrameHeader(nil, typePart, len(encoder.data)), encoder.data)
-		}
-		encoder = outlineEncoder{}
-		return s.conn.WaitForQueue(s.ctx, maxQueuedBytes)
-	}
 	for listed, err := range s.records.IterateEntries(request.getKeys()) {
 		sequence := segment.Sequence(listed.Key.Sequence)
 		if start := sequence - sequence%pageSegmentCount; err == nil && start != blockStart {
-			if blockStart, err = start, sendPage(); err == nil {
+			if blockStart, err = start, encoder.sendPage(s.ctx, s.conn); err == nil {
 				block, err = s.readOutlineBlock(request.Stream, start)
 			}
 		}
@@ -128,7 +132,7 @@ func (s *session) sendOutlines(request *datesRequest) error {
 			encoder.putOutline(outline)
 		}
 	}
-	return sendPage()
+	return encoder.sendPage(s.ctx, s.conn)
 }
 
 // readOutlineBlock returns the known outlines of the pageSegmentCount segments from first on.

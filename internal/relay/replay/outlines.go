@@ -42,20 +42,33 @@ func (a *archive) listOutlines(ctx context.Context, r selection, withCues bool) 
 	return outlines, nil
 }
 
-// readPages returns what the first hall that answers has of r in its pages. Epochs of earlier releases have none.
+// readPages returns what a hall has of r in its pages. Epochs of earlier releases have none.
 func (a *archive) readPages(ctx context.Context, r selection) []history.Outline {
-	if !a.timelineEpochs[r.first.Epoch()] || len(a.shards) == 0 {
+	if !a.timelineEpochs[r.first.Epoch()] {
 		return nil
+	}
+	request := history.IndexRequest{Stream: a.stream, Span: segment.Span{First: r.first, Last: r.last}}
+	if answer := a.readParentIndex(ctx, request); answer != nil {
+		return answer.Outlines
+	}
+	outlines, _ := a.readHallPages(ctx, r) // the read of the headers gives the cause
+	return outlines
+}
+
+// readHallPages asks the halls until one answers.
+func (a *archive) readHallPages(ctx context.Context, r selection) ([]history.Outline, error) {
+	if len(a.shards) == 0 {
+		return nil, errNoHall
 	}
 	list := func(ctx context.Context, h hall) ([]history.Outline, error) {
 		return h.listOutlines(ctx, a.stream, r.first, r.last)
 	}
 	for outlines, err := range askHalls(ctx, a.findShard(r.first.Epoch()), indexHedgeDelay, list) {
 		if err == nil {
-			return outlines
+			return outlines, nil
 		}
 	}
-	return nil // the read of the headers gives the cause
+	return nil, errNoHall
 }
 
 // deriveOutlines reads the header of each segment of r. The results have no cues.

@@ -143,6 +143,13 @@ func (s *Server) fetchSegment(ctx context.Context, key segmentKey) (*cachedSegme
 	})
 }
 
+// holeError is the refusal of a segment that is absent from a stored epoch.
+type holeError struct{ refusal *wire.Refusal }
+
+func (e holeError) Error() string { return e.refusal.Error() }
+
+func (e holeError) Unwrap() error { return e.refusal }
+
 // readUpstream asks the halls for what the parent does not deliver, and for the cause.
 func (s *Server) readUpstream(ctx context.Context, key segmentKey) (*segment.Segment, error) {
 	if stored, err := s.readFromParent(ctx, key); stored != nil || err != nil {
@@ -151,7 +158,7 @@ func (s *Server) readUpstream(ctx context.Context, key segmentKey) (*segment.Seg
 	source := s.newArchive(key.stream)
 	stored, err := source.readSegment(ctx, key.sequence, key.rendition)
 	if err == nil && stored == nil {
-		absence := newRefusal(wire.CodeNotFound, "segment %v is not stored", key.sequence)
+		absence := holeError{newRefusal(wire.CodeNotFound, "segment %v is not stored", key.sequence)}
 		err = cmp.Or[error](source.checkStored(ctx, key.sequence.Epoch()), absence)
 	}
 	return stored, err

@@ -65,6 +65,9 @@ type Server struct {
 	epochChecks           batchGroup[recordingKey, bool]
 	documentReads         batchGroup[string, *document]
 	pictures              pictureState
+	indexReads            batchGroup[indexKey, *history.IndexAnswer]
+	childIndexSlots       chan struct{}
+	maxCachedFileSize     uint64
 	backlog               writeBacklog
 	writeTurn             chan struct{} // orders the writers that wait for limiter
 	listShards            func(stream string) []storedShard
@@ -77,6 +80,7 @@ func NewServer(options Options) *Server {
 	s := &Server{
 		Options: options, limiter: budget.NewLimiter(minRate), reads: newReadLimiter(options.GetSpareRate), listShards: origins.listShards,
 		longSlots: make(chan struct{}, maxLongRequestCount), shortSlots: make(chan struct{}, maxShortRequestCount),
+		childIndexSlots: make(chan struct{}, maxShortRequestCount), maxCachedFileSize: maxCachedFileSize,
 		writeTurn: make(chan struct{}, 1), players: playerTable{ledger: options.Ledger},
 		findParent: func(key segmentKey) parent { return origins.findParent(options.NodeID, key) },
 	}
@@ -148,6 +152,9 @@ type exchange struct {
 	renditions      []segment.Rendition
 	lastStored      segment.Sequence // of the show, whatever the dates
 	isClip, isEnded bool
+	// selectFileSource sets these.
+	isFileCached bool
+	confirmedAt  time.Time
 }
 
 // newExchange returns an exchange that has no token and no response.
@@ -168,7 +175,7 @@ func newRefusal(code, format string, arguments ...any) *wire.Refusal {
 func (s *Server) newArchive(stream string) *archive {
 	return &archive{
 		stream: stream, shards: s.listShards(stream), reads: s.reads, awaitSiteLink: s.awaitSiteLink,
-		timelineEpochs: map[uint32]bool{},
+		readParentIndex: s.readParentIndex, timelineEpochs: map[uint32]bool{},
 	}
 }
 
