@@ -60,7 +60,7 @@ func (o *Origin) openArchive(options Options, lastArchivedFile *atomic.Uint32) (
 	o.archive, err = archive.Open(archive.Options{
 		Bucket: bucket, Prefix: archive.FormatPrefix(o.keys.ClusterID, o.node.Shard), Hall: o.node.Hall,
 		Schedule: options.getArchiveSchedule(), Log: o.store, LastArchivedFile: lastArchivedFile,
-		FileSystem: options.Archive.FileSystem, Pacer: o.pacer, Logger: o.logger,
+		FileSystem: options.Archive.FileSystem, Pacer: o.pacer, ReadRate: o.node.EgressRate, Logger: o.logger,
 		KnowsOrders: options.Store.KnowsOrders, GetClockLead: options.Store.GetClockLead,
 		GetAnswerTime: options.Archive.GetAnswerTime,
 		HasNoEpochs:   func() bool { return o.checkpoints.Get() != nil && o.checkpoints.Get().EpochBound == 0 },

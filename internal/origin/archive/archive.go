@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/origin/history"
 	"github.com/vokalo-live/vokalo/internal/origin/store"
 )
@@ -31,6 +32,8 @@ type Options struct {
 	// FileSystem holds the catalog.
 	FileSystem store.FileSystem
 	Pacer      *history.Pacer
+	// ReadRate, in bytes per second, bounds the reads of the log, so that no object is read in one burst.
+	ReadRate float64
 	// KnowsOrders and GetClockLead, which may be nil, are those of store.Options.
 	KnowsOrders  func() bool
 	GetClockLead func(now time.Time) (lead time.Duration, isKnown bool)
@@ -55,6 +58,7 @@ type Archive struct {
 	// uploadLock is held for reading during each upload, so that an erasure can wait for those that precede it.
 	uploadLock    sync.RWMutex
 	buffers       sync.Pool // of *[]byte, for objects
+	logReads      *budget.Limiter
 	uploadedBytes atomic.Uint64
 	readSlots     chan struct{}
 
@@ -65,6 +69,7 @@ type Archive struct {
 // Open recovers the catalog. It does not contact the storage. The caller must call Close.
 func Open(options Options) (*Archive, error) {
 	a := &Archive{Options: options, readSlots: make(chan struct{}, maxReadCount), erasedVersions: map[string]uint64{}}
+	a.logReads = budget.NewLimiter(options.ReadRate)
 	a.progress.initialize()
 	a.ordersTime.Store(new(time.Time))
 	var err error

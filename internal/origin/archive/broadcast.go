@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/vokalo-live/vokalo/internal/origin/history"
 	"github.com/vokalo-live/vokalo/internal/origin/store"
@@ -177,6 +178,7 @@ func (a *Archive) readSegments(
 	}
 	data = slices.Grow(data, size)
 	for _, listed := range segments {
+		sleepContext(ctx, a.logReads.Charge(time.Now(), listed.Size))
 		if err := a.waitForPacer(ctx, listed.Size); err != nil {
 			return nil, nil, err
 		}

@@ -39,9 +39,9 @@ func (a *Archive) hasExpired(key store.Key, uploadedAt, now time.Time) bool {
 	return a.Retention > 0 && now.Sub(uploadedAt) > a.Retention && !a.catalog.IsKept(key)
 }
 
-// listCatalog is store.Store.List for the catalog, with retention applied.
-func (a *Archive) listCatalog(keys store.Range, limit int) ([]store.Entry, error) {
-	entries, err := a.catalog.List(keys, limit)
+// listCatalog is store.Store.ListInto for the catalog, with retention applied.
+func (a *Archive) listCatalog(buffer []store.Entry, keys store.Range, limit int) ([]store.Entry, error) {
+	entries, err := a.catalog.ListInto(buffer, keys, limit)
 	now := a.getClusterTime()
 	for index := range entries {
 		listed := &entries[index]

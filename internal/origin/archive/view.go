@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"iter"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/origin/history"
@@ -47,17 +48,27 @@ func (v *View) RequestStream(stream string) {
 	}
 }
 
-// List reads the log first: a record enters the catalog before it leaves the log.
+// List implements history.Records.
 func (v *View) List(keys store.Range, limit int) ([]store.Entry, error) {
-	local, localErr := v.archive.Log.List(keys, limit)
-	archived, err := v.archive.listCatalog(keys, limit)
-	if err := cmp.Or(localErr, err); err != nil {
+	return (&lister{archive: v.archive}).listInto(nil, keys, limit)
+}
+
+// lister reuses its memory for the pages of one range.
+type lister struct {
+	archive         *Archive
+	local, archived []store.Entry
+}
+
+// listInto reads the log first: a record enters the catalog before it leaves the log.
+func (l *lister) listInto(buffer []store.Entry, keys store.Range, limit int) (_ []store.Entry, err error) {
+	if l.local, err = l.archive.Log.ListInto(l.local, keys, limit); err != nil {
 		return nil, err
 	}
-	if len(archived) == 0 {
-		return local, nil
+	if l.archived, err = l.archive.listCatalog(l.archived, keys, limit); err != nil {
+		return nil, err
 	}
-	merged := make([]store.Entry, 0, min(len(local)+len(archived), limit))
+	local, archived := l.local, l.archived
+	merged := slices.Grow(buffer[:0], min(len(local)+len(archived), limit))
 	for len(merged) < limit && len(local)+len(archived) > 0 {
 		order := cmp.Compare(getFirstSequence(local), getFirstSequence(archived))
 		switch {
@@ -90,7 +101,7 @@ func selectEntry(local, archived store.Entry) store.Entry {
 
 // IterateEntries implements history.Records.
 func (v *View) IterateEntries(keys store.Range) iter.Seq2[store.Entry, error] {
-	return store.IteratePages(v.List, keys)
+	return store.IteratePages((&lister{archive: v.archive}).listInto, keys)
 }
 
 // FindFloor implements history.Records.
@@ -117,7 +128,7 @@ func (v *View) Read(listed store.Entry) (*store.Record, error) {
 		if !errors.Is(err, store.ErrExpired) && !errors.Is(err, store.ErrDamaged) {
 			return record, err
 		}
-		archived, _ := v.archive.listCatalog(listed.Key.Range(), 1) // the log may have freed it since it was listed
+		archived, _ := v.archive.listCatalog(nil, listed.Key.Range(), 1) // the log may have freed it since it was listed
 		if len(archived) == 0 || archived[0].State == store.Expired {
 			return nil, err
 		}

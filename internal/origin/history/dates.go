@@ -64,6 +64,7 @@ func (c *Client) ListOutlines(
 	ctx context.Context, stream string, first, last segment.Sequence,
 ) (outlines []Outline, err error) {
 	request := datesRequest{Stream: stream, Token: getReplayToken(ctx), First: first, Last: last}
+	outlines = allocateOutlines(first, last)
 	err = c.call(ctx, wire.AppendJSONFrame(nil, typeListOutlines, request), func(frame wire.Frame) (err error) {
 		outlines, err = appendOutlines(outlines, first.Epoch(), frame.Body)
 		return err

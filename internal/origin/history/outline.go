@@ -91,6 +91,15 @@ func (e *outlineEncoder) sendPage(ctx context.Context, conn *link.Conn) error {
 	return conn.WaitForQueue(ctx, maxQueuedBytes)
 }
 
+// allocateOutlines returns an empty slice for those from first to last. A range of over two days is an open-ended one.
+func allocateOutlines(first, last segment.Sequence) []Outline {
+	const maxExpectedCount = 172_800
+	if last-first >= maxExpectedCount {
+		return nil
+	}
+	return make([]Outline, 0, last-first+1)
+}
+
 // appendOutlines decodes a page of epoch.
 func appendOutlines(outlines []Outline, epoch uint32, page []byte) ([]Outline, error) {
 	d, end := wire.NewDecoder(wire.Frame{Type: typePart, Body: page}), int64(0)
@@ -135,7 +144,8 @@ func (s *session) sendOutlines(request *datesRequest) error {
 	return encoder.sendPage(s.ctx, s.conn)
 }
 
-// readOutlineBlock returns the known outlines of the pageSegmentCount segments from first on.
+// readOutlineBlock returns the known outlines of the pageSegmentCount segments from first on. They are valid
+// until the next call.
 func (s *session) readOutlineBlock(
 	stream string, first segment.Sequence,
 ) (block [pageSegmentCount]*Outline, err error) {
@@ -156,15 +166,15 @@ func (s *session) readOutlineBlock(
 		}
 		s.Pacer.Charge(time.Now(), s.class, readSize)
 	}
+	s.outlineBuffer = s.outlineBuffer[:0]
 	for _, page := range pages {
-		outlines, err := appendOutlines(nil, first.Epoch(), page)
-		if err != nil {
+		if s.outlineBuffer, err = appendOutlines(s.outlineBuffer, first.Epoch(), page); err != nil {
 			return block, err
 		}
-		for index, outline := range outlines {
-			if offset := outline.Sequence - first; offset < pageSegmentCount {
-				block[offset] = &outlines[index]
-			}
+	}
+	for index, outline := range s.outlineBuffer {
+		if offset := outline.Sequence - first; offset < pageSegmentCount {
+			block[offset] = &s.outlineBuffer[index]
 		}
 	}
 	return block, nil

@@ -40,6 +40,7 @@ func (c *Client) ReadIndex(ctx context.Context, request IndexRequest) (answer *I
 		}
 		parsed, err := wire.ParseJSONFrame[IndexAnswer](frame)
 		answer = &parsed
+		answer.Outlines = allocateOutlines(request.Span.First, request.Span.Last)
 		return err
 	})
 	return answer, err

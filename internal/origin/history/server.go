@@ -44,13 +44,14 @@ type Server struct {
 // session is the state of one connection.
 type session struct {
 	*Server
-	conn        *link.Conn
-	ctx         context.Context // ends with conn
-	class       Class
-	records     Records // Archive for replay, if there is one, and otherwise Store
-	feed        *Feed
-	sendAfter   time.Time // pacing of readRequest.rate
-	frameBuffer []byte
+	conn          *link.Conn
+	ctx           context.Context // ends with conn
+	class         Class
+	records       Records // Archive for replay, if there is one, and otherwise Store
+	feed          *Feed
+	sendAfter     time.Time // pacing of readRequest.rate
+	frameBuffer   []byte
+	outlineBuffer []Outline
 }
 
 // Serve answers the requests of conn until it fails. The link's options should set Bulk.

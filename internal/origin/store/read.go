@@ -6,6 +6,8 @@ import (
 	"io"
 	"io/fs"
 	"iter"
+	"slices"
+	"sync"
 	"syscall"
 )
 
@@ -36,19 +38,36 @@ type Entry struct {
 }
 
 // List returns the first limit entries of keys in ascending order. It reads only the index.
-func (s *Store) List(keys Range, limit int) ([]Entry, error) {
-	found, err := s.index.findRange(keys, limit)
-	entries := make([]Entry, len(found))
-	for i, indexed := range found {
-		entries[i] = s.describeEntry(indexed)
-	}
-	return entries, s.handleIndexError(err)
+func (s *Store) List(keys Range, limit int) ([]Entry, error) { return s.ListInto(nil, keys, limit) }
+
+var entryBuffers = sync.Pool{New: func() any { return new([]entry) }}
+
+// ListInto is List that reuses the memory of buffer.
+func (s *Store) ListInto(buffer []Entry, keys Range, limit int) (entries []Entry, err error) {
+	found := entryBuffers.Get().(*[]entry)
+	defer entryBuffers.Put(found)
+	*found, err = s.index.findRangeInto(*found, keys, limit)
+	return s.files.appendDescriptions(buffer[:0], *found), s.handleIndexError(err)
 }
 
 func (s *Store) describeEntry(indexed entry) Entry {
-	described := Entry{Key: indexed.key, Digest: indexed.digest, Size: int(indexed.length), State: s.files.getState(indexed), indexed: indexed}
-	described.IsLost = described.State == Damaged && (indexed.isLostPlaceholder() || s.files.isLost(indexed))
-	return described
+	var buffer [1]Entry
+	return s.files.appendDescriptions(buffer[:0], []entry{indexed})[0]
+}
+
+func (l *logFiles) appendDescriptions(entries []Entry, found []entry) []Entry {
+	entries = slices.Grow(entries, len(found))
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	for _, indexed := range found {
+		_, state := l.locateLocked(indexed)
+		isLost := state == Damaged && (indexed.isLostPlaceholder() || l.isLostLocked(indexed))
+		entries = append(entries, Entry{
+			Key: indexed.key, Digest: indexed.digest, Size: int(indexed.length), State: state, IsLost: isLost,
+			indexed: indexed,
+		})
+	}
+	return entries
 }
 
 // HasRetainedSegment reports whether the epoch of key has a segment that is neither expired nor deleted.
@@ -65,15 +84,18 @@ func (s *Store) HasRetainedSegment(key Key) (bool, error) {
 }
 
 // IterateEntries yields the entries of keys in ascending order, reading the index in pages.
-func (s *Store) IterateEntries(keys Range) iter.Seq2[Entry, error] { return IteratePages(s.List, keys) }
+func (s *Store) IterateEntries(keys Range) iter.Seq2[Entry, error] {
+	return IteratePages(s.ListInto, keys)
+}
 
-// IteratePages is Store.IterateEntries for any function like Store.List.
-func IteratePages(list func(keys Range, limit int) ([]Entry, error), keys Range) iter.Seq2[Entry, error] {
+// IteratePages is Store.IterateEntries for any function like Store.ListInto.
+func IteratePages(list func(buffer []Entry, keys Range, limit int) ([]Entry, error), keys Range) iter.Seq2[Entry, error] {
 	const pageSize = 1024
 	return func(yield func(Entry, error) bool) {
+		var entries []Entry
 		for remaining := keys; ; {
-			entries, err := list(remaining, pageSize)
-			if err != nil {
+			var err error
+			if entries, err = list(entries, remaining, pageSize); err != nil {
 				yield(Entry{}, err)
 				return
 			}

@@ -4,11 +4,17 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 
 	"github.com/vokalo-live/vokalo/internal/origin/history"
+	"github.com/vokalo-live/vokalo/internal/platform/panics"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/timeline"
 )
+
+// pageRunLength segments are one read of outlines. The reads of a long show run at once, since each waits for a disk,
+// and all but the last are the same for every relay while the show grows.
+const pageRunLength = 1 << 14
 
 // listOutlines returns the outlines of the stored segments of r, in order. withCues also finds the cues of the segments
 // that no page has.
@@ -46,7 +52,28 @@ func (a *archive) listOutlines(ctx context.Context, r selection, withCues bool) 
 func (a *archive) readPages(ctx context.Context, r selection) []history.Outline {
 	if !a.timelineEpochs[r.first.Epoch()] {
 		return nil
+	} else if r.last-r.first < pageRunLength || r.last.Index() == history.MaxSegmentIndex {
+		return a.readPageRun(ctx, r)
 	}
+	firstRun, lastRun := r.first/pageRunLength, r.last/pageRunLength
+	runs := make([][]history.Outline, lastRun-firstRun+1)
+	var reads sync.WaitGroup
+	for index := range runs {
+		start := (firstRun + segment.Sequence(index)) * pageRunLength
+		run := selection{first: max(start, r.first), last: min(start+pageRunLength-1, r.last)}
+		source := a.clone()
+		reads.Go(func() {
+			_ = panics.Call(func() error { // the read of the headers then stands in
+				runs[index] = source.readPageRun(ctx, run)
+				return nil
+			})
+		})
+	}
+	reads.Wait()
+	return slices.Concat(runs...)
+}
+
+func (a *archive) readPageRun(ctx context.Context, r selection) []history.Outline {
 	request := history.IndexRequest{Stream: a.stream, Span: segment.Span{First: r.first, Last: r.last}}
 	if answer := a.readParentIndex(ctx, request); answer != nil {
 		return answer.Outlines

@@ -20,6 +20,16 @@ func (s *storedShard) demoteHall(failed hall) {
 	s.halls = append(slices.DeleteFunc(s.halls, func(other hall) bool { return other == failed }), failed)
 }
 
+// clone returns an archive whose reads may run beside those of a, if neither lists broadcasts meanwhile.
+func (a *archive) clone() *archive {
+	cloned := *a
+	cloned.shards = slices.Clone(a.shards)
+	for index := range cloned.shards {
+		cloned.shards[index].halls = slices.Clone(a.shards[index].halls)
+	}
+	return &cloned
+}
+
 // findShard returns the shard of epoch. a.shards must not be empty.
 func (a *archive) findShard(epoch uint32) *storedShard {
 	index := len(a.shards) - 1
