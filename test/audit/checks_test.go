@@ -10,6 +10,8 @@ import (
 
 const (
 	maxDelay = 4 * time.Second
+	// minExpiryTime is the 30 s for which viewers wait for a publisher, less the time in which it notes that it has left.
+	minExpiryTime = 30*time.Second - 500*time.Millisecond
 	// maxPublisherSilence is the time after which a silent publisher no longer keeps its relay from being removed.
 	maxPublisherSilence = 16 * time.Second
 )
@@ -113,7 +115,7 @@ func checkOrder(history []event, report reportFunc) {
 	}
 }
 
-// broadcastEnd is an end record, an operator's end or a deletion.
+// broadcastEnd is an end record, an operator's end, a deletion, or the expiry of a broadcast whose publisher has left.
 type broadcastEnd struct {
 	at              time.Duration
 	epoch, lastOwed uint64
@@ -133,6 +135,8 @@ func indexEnds(history []event) map[string][]broadcastEnd {
 			ends[e.Stream] = append(ends[e.Stream], broadcastEnd{e.At, e.Sequence >> 32, lastSent[e.Stream]})
 		case e.Kind == kindEndSent:
 			ends[e.Stream] = append(ends[e.Stream], broadcastEnd{e.At, e.Sequence >> 32, lastAcked[e.Stream]})
+		case e.Kind == kindFinished && e.Detail == outcomeLeft:
+			ends[e.Stream] = append(ends[e.Stream], broadcastEnd{e.At + minExpiryTime, e.Sequence >> 32, lastAcked[e.Stream]})
 		case e.Kind == kindDeleted:
 			ends[e.Stream] = append(ends[e.Stream], broadcastEnd{at: e.Since, epoch: e.Sequence >> 32})
 		}

@@ -167,6 +167,8 @@ func TestFinalGapMayReachTheNextEpochOnlyAfterAnEnd(t *testing.T) {
 	}{
 		{"ended", event{At: before, Kind: kindEndSent, Sequence: testEpoch}, false},
 		{"deleted", event{At: after, Kind: kindDeleted, Sequence: 2*testEpoch - 1, Since: before}, false},
+		{"expired", event{At: -10 * time.Second, Kind: kindFinished, Sequence: testEpoch, Detail: outcomeLeft}, false},
+		{"left", event{Kind: kindFinished, Sequence: testEpoch, Detail: outcomeLeft}, true},
 		{"ended later", event{At: after, Kind: kindEndSent, Sequence: testEpoch}, true},
 		{"deleted later", event{At: after, Kind: kindDeleted, Sequence: 2*testEpoch - 1, Since: after}, true},
 		{"taken over in an exempt window", event{At: before, Kind: kindWindow, Allowance: &allowance{IsExempt: true}}, true},
