@@ -1,12 +1,13 @@
 .DEFAULT_GOAL := help
 .PHONY: build-audit test-scenarios test-short test-faults lint-scripts test-upgrade test-saturation audit help build release test-restart test-growth test test-race test-operations test-alerts test-audit fuzz lint test-video chaos simulate-seeds test-mutations bench-edge bench-browser bench-hls bench-clips bench-cdn bench-latency bench-ingest bench-uplink bench-ladder bench-origin bench-archive bench-storm bench-fleet
+.PHONY: example bench-feed
 
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null)
 SEED ?= $(shell date +%s)
 COUNT ?= 1
 FUZZ_TIME ?= 20000x
 UNIT_PACKAGES = ./client/... ./cmd/... ./internal/...
-VIDEO_PACKAGES ?= ./test/video/... ./test/dashboard/... ./test/cdn/...
+VIDEO_PACKAGES ?= ./test/video/... ./test/dashboard/... ./test/cdn/... ./test/app/...
 # These simulate whole seeds, each in one goroutine, and take minutes under the race detector.
 SEED_TESTS = ^Test(SeedRepeatsExactly|SeedRunsEveryKindOfClient|KnownIssues|CrowdsDoNotOverbookTheParents)$$
 
@@ -15,6 +16,9 @@ help: ## List the targets
 
 build: ## Build bin/vokalo
 	CGO_ENABLED=0 go build -ldflags "-X main.releaseVersion=$(VERSION)" -o bin/vokalo ./cmd/vokalo
+
+example: build ## Run the shopping app of examples/shop on a local cluster; needs Node.js
+	bin/vokalo up --clips 3 --webhook http://127.0.0.1:$${PORT:-8080}/hooks/vokalo -- node examples/shop/server.mjs
 
 release: ## Build static binaries and checksums in dist/
 	deploy/release.sh dist
@@ -72,6 +76,7 @@ lint-scripts: ## Lint the fault cases and other scripts; needs ruff, shellcheck,
 	ruff format --no-cache --check test/faults
 	ruff format --no-cache --check --line-length 120 .ci
 	cd test/faults/player && ../../../web/node_modules/.bin/eslint .
+	cd examples && ../web/node_modules/.bin/eslint . && ../web/node_modules/.bin/tsc
 
 test-video: ## Test real encoders, players and the dashboard; needs ffmpeg, OBS, Xvfb, GStreamer, Chromium and npm
 	.ci/repeat-failures go test -v -count 1 -p 1 -parallel 8 -timeout 40m -tags video $(ARGS) $(VIDEO_PACKAGES)

@@ -32,6 +32,7 @@ STEPS = [
     # The TestRealTime tests time a browser's frames, which needs an idle host. Run them with `make test-video`.
     Step("video", 16, 'make test-video ARGS="-skip ^TestRealTime" VIDEO_PACKAGES=./test/video/...', True),
     Step("dashboard-cdn", 8, 'make test-video VIDEO_PACKAGES="./test/dashboard/... ./test/cdn/..."', True),
+    Step("app", 4, "make test-video VIDEO_PACKAGES=./test/app/...", True),
     Step("race", 8, "make test-race"),
     # This also replays the corpus of each fuzz target. `make fuzz` draws new inputs, so it is no part of the gate.
     Step("unit", 8, "make test"),
