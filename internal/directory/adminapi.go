@@ -31,6 +31,9 @@ func (s *server) serveAdmin(ctx context.Context) error {
 	mux, routes := http.NewServeMux(), s.newLeaderAdminHandler()
 	mux.Handle("GET /v1/replica", s.requireAdminToken(http.HandlerFunc(s.serveReplicaStatus)))
 	mux.Handle("/v1/", s.requireAdminToken(requireDefinedInput(routes, s.addRequestID(s.forwardToLeader(routes)))))
+	s.addExperienceRoutes(mux, func(local http.Handler) http.Handler {
+		return s.requireAdminToken(s.forwardToPeer(s.findExperienceHolder, local))
+	})
 	mux.Handle("/", dashboard.NewHandler())
 	return s.serveOperators(ctx, allowOtherOrigins(mux))
 }
@@ -54,8 +57,13 @@ func allowOtherOrigins(handler http.Handler) http.Handler {
 
 // forwardToLeader proxies to the leader's mutual-TLS listener, which never forwards again, or else calls local.
 func (s *server) forwardToLeader(local http.Handler) http.Handler {
+	return s.forwardToPeer(s.findOtherLeader, local)
+}
+
+// forwardToPeer proxies to the replica at the result of findAddress, or calls local if that is "".
+func (s *server) forwardToPeer(findAddress func() string, local http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		address := s.findOtherLeader()
+		address := findAddress()
 		if address == "" {
 			local.ServeHTTP(writer, request)
 			return
@@ -66,7 +74,7 @@ func (s *server) forwardToLeader(local http.Handler) http.Handler {
 			Transport: s.peerClient.Transport,
 			ErrorLog:  slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
 			ErrorHandler: func(writer http.ResponseWriter, _ *http.Request, err error) {
-				writeError(writer, fmt.Errorf("forward to the leader %s: %w", target.Host, err))
+				writeError(writer, fmt.Errorf("forward to the replica %s: %w", target.Host, err))
 			},
 		}
 		proxy.ServeHTTP(writer, request)

@@ -30,6 +30,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/directory/replica"
 	"github.com/vokalo-live/vokalo/internal/directory/state"
 	"github.com/vokalo-live/vokalo/internal/directory/webhook"
+	"github.com/vokalo-live/vokalo/internal/experience"
 	"github.com/vokalo-live/vokalo/internal/httpserver"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
@@ -57,6 +58,7 @@ type server struct {
 	peers             peerTable
 	journal           *health.Journal
 	sharedKeyUsers    sharedKeyUsers
+	experience        experience.Table
 	callers           callerSet
 	work              *workQueue
 	sellerCalls       *semaphore.Weighted // of maxSellerCallCount

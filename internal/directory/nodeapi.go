@@ -39,6 +39,8 @@ func (s *server) newNodeHandler() http.Handler {
 	}
 	mux.Handle("POST "+protocol.PathBatch, s.requireRole(adaptNodeCall(s, (*term).handleBatch), topology.RoleRelay))
 	mux.Handle("POST "+protocol.PathDrain, s.requireRole(adaptNodeCall(s, (*term).handleDrain), topology.RoleRelay))
+	mux.Handle("POST "+protocol.PathExperience, s.requireRole(http.HandlerFunc(s.receiveExperience), topology.RoleRelay))
+	s.addExperienceRoutes(mux, func(local http.Handler) http.Handler { return s.requireRole(local, topology.RoleDirectory) })
 	mux.HandleFunc("POST "+protocol.PathEnroll, s.serveEnroll)
 	return mux
 }

@@ -43,6 +43,9 @@ func (s *server) registerMonitoring(registerer prometheus.Registerer) {
 		}
 		return monitor.CheckFaults(s.listFaults(self.Time))
 	})
+	monitor.RegisterExperience(registerer, func() admin.ExperienceSummary {
+		return s.experience.DescribeCluster(time.Now(), defaultExperienceStreamCount)
+	})
 	monitor.RegisterClusterStatus(registerer, func() (admin.Status, bool) {
 		current, err := s.getTerm()
 		if err != nil {

@@ -19,6 +19,7 @@ const maxReplayShare = 0.25
 // addPlaybackRoutes serves replay, pictures, discovery and HEAD requests.
 func (r *relay) addPlaybackRoutes(mux *http.ServeMux, keys *auth.Keys) {
 	(&discovery.Server{Self: r.self, GetView: r.directory.GetView, CheckReadiness: r.checkReadiness}).AddRoutes(mux)
+	mux.HandleFunc("POST "+streamPathPrefix+"{stream}/"+reportsName, refuseReport)
 	addHeadRoutes(mux, r.Edge.CheckAccess)
 	options := replay.Options{
 		NodeID: r.self.ID, PublicURL: r.self.PublicURL, Keys: keys, GetView: r.directory.GetView,
@@ -32,9 +33,9 @@ func (r *relay) addPlaybackRoutes(mux *http.ServeMux, keys *auth.Keys) {
 	r.replay.AddRoutes(mux)
 }
 
-// serveSession answers x if it belongs to a running session or to an admitted player of a recording.
+// serveSession answers x if it is a report, or belongs to a running session or to an admitted player of a recording.
 func (r *relay) serveSession(x *delivery.Exchange) bool {
-	return r.replay.ServePlayer(x) || r.ServeSession(x)
+	return r.serveReport(x) || r.replay.ServePlayer(x) || r.ServeSession(x)
 }
 
 // newReplayHandler serves recordings to other relays, after all live media.

@@ -20,6 +20,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/config"
 	"github.com/vokalo-live/vokalo/internal/diagnosis"
 	"github.com/vokalo-live/vokalo/internal/directory/agent"
+	"github.com/vokalo-live/vokalo/internal/experience"
 	"github.com/vokalo-live/vokalo/internal/httpserver"
 	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/media/transcode"
@@ -50,6 +51,7 @@ type relay struct {
 	gateway   *gateway.Gateway
 	public    *httpserver.PublicServer
 	replay    *replay.Server
+	reports   *experience.Collector
 
 	encoders     *encoder.Adapter
 	whip         *whip.Server
@@ -94,6 +96,7 @@ func Run(ctx context.Context, node config.Node, logger *slog.Logger, registerer 
 	mux.Handle(gateway.Pattern, r.gateway)
 	player.AddRoutes(mux)
 	r.startLadders(serving, node.Relay)
+	r.startReports(serving, registerer)
 	r.addPlaybackRoutes(mux, keys)
 	defer r.HLS.Close()
 	r.public = r.newPublicServer(mux, listeners, node.Relay, keys, registerer)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
@@ -52,10 +53,23 @@ func newLargeClusterAPI() *http.ServeMux {
 	for index := range 24 {
 		star.Holders = append(star.Holders, admin.Holder{Slot: fmt.Sprint("17.", index), Node: fmt.Sprint("central-", index), Token: uint64(9000 + index)})
 	}
+	newExperience := func(name string) admin.Experience {
+		seconds := &admin.Distribution{Median: 1.41, P95: 12.3}
+		return admin.Experience{
+			Name: name, ReportCount: 512_000, FirstFrameSeconds: seconds, DelaySeconds: seconds,
+			StallShare: &admin.Distribution{P95: 0.125}, StallsPerMinute: &admin.Distribution{P95: 3.08},
+			Bitrate: &admin.Distribution{P5: 4e5, Median: 2.56e6},
+		}
+	}
+	experience := admin.ExperienceSummary{Total: newExperience("")}
+	for index := range 12 {
+		experience.Regions = append(experience.Regions, newExperience(fmt.Sprint("region-", index+1)))
+	}
+	experience.Streams = []admin.Experience{newExperience("star"), newExperience(strings.Repeat("long-name", 14))}
 	mux := http.NewServeMux()
 	mux.Handle("/", dashboard.NewHandler())
 	for path, reply := range map[string]any{
-		"status": status, "history": history, "nodes": nodes, "sales": []admin.Sale{},
+		"status": status, "history": history, "nodes": nodes, "sales": []admin.Sale{}, "experience": experience,
 		"streams": admin.StreamPage{Streams: []admin.Stream{star}, MatchCount: 40_000}, "streams/star": star, "streams/star/relays": relays,
 	} {
 		mux.HandleFunc("/v1/"+path, func(writer http.ResponseWriter, _ *http.Request) { json.NewEncoder(writer).Encode(reply) })
@@ -70,6 +84,7 @@ func TestLargeClusterFitsPage(t *testing.T) {
 	p.waitForText("totals", "on 40,000 streams")
 	p.waitForText("stream", `Relays \(824\)(?s).*edge-598`)
 	p.waitForText("problems", "edge-11 sends no heartbeat(?s).*and 48 more: edge-35")
+	p.waitForText("experience", `region-12\s+1.4/12\s+0/13\s+0/3.1\s+2.6/0.4\s+1.4/12`)
 	p.requireTrue("document.querySelectorAll('.cells .cell').length === 824 && document.documentElement.scrollHeight < 2400")
 	p.requireNoOverflow()
 	p.saveScreenshot("large")
@@ -77,6 +92,9 @@ func TestLargeClusterFitsPage(t *testing.T) {
 	p.waitForText("nodes", `^Node.*\s+cloud-123\s.*Drain\s*$`)
 	p.setInput("node-search", "region-12")
 	p.waitForText("nodes", `edge-11\s+edge region-12\s+silent(?s).*1 to 8 of 68`)
+
+	p.setInput("experience-group", "stream")
+	p.waitForText("experience", `star\s+1.4/12`)
 
 	p.setViewport(phoneWidth, phoneHeight)
 	p.requireNoOverflow()

@@ -159,6 +159,10 @@ export class LibraryPlayback {
     return this.#pacer.getLatency(Number(this.#hls.playingDate ?? NaN) / 1000);
   }
 
+  getBitrate() {
+    return this.#session.variants[this.#variant]?.bitrate ?? NaN;
+  }
+
   /** Stops every request, and keeps the buffer and the last picture. */
   stopLoading() {
     this.#controller.abort();

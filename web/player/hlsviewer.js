@@ -79,6 +79,11 @@ export class HlsViewer {
     return this.#playback?.getLatency() ?? (Date.now() - Number(video.getStartDate?.())) / 1000 - video.currentTime;
   }
 
+  /** Returns the bit/s of the variant being received, or NaN. */
+  getBitrate() {
+    return this.#playback?.getBitrate() ?? NaN;
+  }
+
   /**
    * Joins again with another highest rendition. If that is refused, the session continues with at most that rendition.
    * @param {string} name

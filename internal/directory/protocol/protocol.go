@@ -22,6 +22,9 @@ const (
 	PathEnroll     = "/node/v1/enroll"      // EnrollRequest -> EnrollReply; the caller has no certificate yet
 )
 
+// PathExperience takes a relay's summary of its viewers' reports, in the format of package experience, at any replica.
+const PathExperience = "/node/v1/experience"
+
 // Heartbeat renews all of a node's leases, and asks for the changes of the view.
 type Heartbeat struct {
 	NodeID string `json:"node"`
