@@ -267,7 +267,8 @@ func (k *Keeper) Save() error {
 	if current == saved {
 		return nil
 	}
-	if err := store.SetRollbackGuard(k.options.Disk, k.options.Archive != nil || hasOrders(current)); err != nil {
+	needsGuard := k.options.Archive != nil || topology.HasOrders(current.Deletions)
+	if err := store.SetRollbackGuard(k.options.Disk, needsGuard); err != nil {
 		return err
 	}
 	if err := (fileContent{k.options.Shard, current}).save(k.options.Disk); err != nil {

@@ -28,15 +28,6 @@ func setOrders(orders store.Orders, stream string, source topology.RecordingOrde
 	}
 }
 
-func hasOrders(checkpoint *topology.Checkpoint) bool {
-	for _, deletion := range checkpoint.Deletions {
-		if deletion.GetOrders().Count() > 0 {
-			return true
-		}
-	}
-	return false
-}
-
 func newRange(id store.StreamID, span segment.Span) store.Range {
 	return store.Range{Stream: id, First: uint64(span.First), Last: uint64(span.Last)}
 }

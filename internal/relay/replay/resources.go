@@ -34,7 +34,9 @@ func serveListing(e *exchange) error {
 	if err != nil {
 		return err
 	}
-	identifyShows(broadcasts)
+	if err := e.identifyPage(broadcasts); err != nil {
+		return err
+	}
 	e.output.setContentType("application/json")
 	return json.NewEncoder(e.output).Encode(Listing{Broadcasts: append([]history.BroadcastInfo{}, broadcasts...)})
 }
