@@ -42,7 +42,7 @@ relay:
   region: west
   # a or b: the hall in which a central relay stands. Default: unknown.
   #hall: ""
-  # Rack or host whose relays can fail together. Default: none.
+  # Rack or host whose relays can fail together. Default: the host of advertise, unless that is loopback.
   #rack: ""
   # Outbound rate of the link that all central relays share; give each the same. Default: estimated.
   #site_mbps: 0

@@ -47,7 +47,7 @@ type Relay struct {
 	Tier                 topology.Tier `yaml:"tier,omitempty" help:"central, cloud or edge"`
 	Region               string        `yaml:"region,omitempty" help:"viewers are redirected within their region first"`
 	Hall                 string        `yaml:"hall,omitempty" help:"a or b: the hall in which a central relay stands (default: unknown)"`
-	Rack                 string        `yaml:"rack,omitempty" help:"rack or host whose relays can fail together (default: none)"`
+	Rack                 string        `yaml:"rack,omitempty" help:"rack or host whose relays can fail together (default: the host of advertise)"`
 	SiteMbps             float64       `yaml:"site_mbps,omitempty" help:"outbound rate of the link that all central relays share; give each the same (default: estimated)"`
 	LaunchToken          string        `yaml:"launch_token,omitempty"` // with which a cloud relay gets its certificate
 	PublicListen         string        `yaml:"public_listen,omitempty" help:"listener for clients (default: the port of the public URL, on all addresses)"`
@@ -143,7 +143,7 @@ func (n *Node) Describe(role topology.Role) topology.Node {
 		node.Hall, node.Shard = n.Origin.Hall, n.Origin.Shard
 	} else {
 		node.Tier, node.Region, node.PublicURL = n.Relay.Tier, n.Relay.Region, n.Relay.PublicURL
-		node.Hall, node.Rack = n.Relay.Hall, n.Relay.Rack
+		node.Hall, node.Rack = n.Relay.Hall, n.getRack()
 		node.ResumeURL, _ = n.Relay.GetResumeEndpoint()
 		node.RequiresPlaybackToken = n.Relay.RequirePlaybackToken
 		node.HasFFmpeg = n.Relay.FFmpeg != ""
@@ -151,13 +151,23 @@ func (n *Node) Describe(role topology.Role) topology.Node {
 	return node
 }
 
+// getRack defaults to the advertised host, except in a local cluster, where that tells no two relays apart.
+func (n *Node) getRack() string {
+	host, _, _ := net.SplitHostPort(n.Advertise)
+	if n.Relay.Rack != "" || isLoopback(host) {
+		return n.Relay.Rack
+	}
+	return host
+}
+
+func isLoopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
+
 // GetAdminURL returns the base URL at which operators reach a replica's admin listener, or "" if they cannot from another machine.
 func (n *Node) GetAdminURL() string {
 	host, port, err := net.SplitHostPort(n.Directory.AdminListen)
 	if n.Directory.AdminURL != "" || err != nil {
 		return strings.TrimRight(n.Directory.AdminURL, "/")
 	}
-	isLoopback := func(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
 	if advertised, _, _ := net.SplitHostPort(n.Advertise); host == "" || net.ParseIP(host).IsUnspecified() {
 		host = advertised
 	} else if isLoopback(host) && !isLoopback(advertised) {
