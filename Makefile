@@ -70,7 +70,7 @@ lint: ## Run gofmt, go vet and staticcheck on all Go code
 	GOOS=darwin go vet ./...
 
 lint-scripts: ## Lint the fault cases and other scripts; needs ruff, shellcheck, luacheck, and `npm ci` in web/
-	shellcheck $(filter-out %.py,$(wildcard .ci/*)) deploy/*.sh
+	shellcheck $(filter-out %.py,$(wildcard .ci/*)) deploy/*.sh bench/hosts/*.sh
 	luacheck --quiet test/video/obs.lua
 	ruff check --no-cache test/faults .ci
 	ruff format --no-cache --check test/faults

@@ -199,3 +199,13 @@ All three runs were void, so the target has not been shown on hosts as they come
 1. The directory must keep a leader while more sellers ask for grants than it can serve. That should be reproducible on one machine, with a seller surge and a leader that is short of CPU.
 2. The fix of the loop still needs a run in which the cloud relays boot.
 3. One host that loses 60% of its CPU for 100 s has about enough viewers to void a run alone. Viewers on hosts of their own would avoid that, and cost more hosts.
+
+## Question of the fourth run
+
+Since the third run, the directory [keeps its leader under a backlog](directory-overload.md), the laboratory needs less CPU and no longer ranks its clients above the edges ([starved hosts](starved-hosts.md)),
+and each host writes to its memory before the start. On a new host that took 5.6 s for 8 GB, with 14 s of steal time, and 1.5 s when repeated; the earlier runs paid it in the surge.
+
+1. Is a run of `full-scale.yaml` valid on hosts that are not selected, and what causes each miss that is left?
+2. Are 98% admitted within 55 s of the opening, and at their rendition within 85 s?
+
+The rehearsal is `full-scale-tenth.yaml` on 13 hosts. It needs about 26 cores in its surge, and answers the second question for its own size.

@@ -52,7 +52,7 @@ func startLoad(ctx context.Context, c *cluster.Cluster, options Options) (*loadG
 		generator.config.BroadcasterAddress = network.GetSecondClientAddress()
 	}
 	generator.Pool, err = load.StartPool(ctx, generator.config, func() *exec.Cmd {
-		command := c.NewCommand(executable, load.WorkerCommand)
+		command := c.NewClientCommand(executable, load.WorkerCommand)
 		command.Stderr = log
 		generator.commands = append(generator.commands, command)
 		return command
