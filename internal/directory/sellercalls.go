@@ -3,6 +3,7 @@ package directory
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"time"
@@ -100,7 +101,9 @@ func (t *term) runSellerCalls(ctx context.Context, peer auth.Identity, calls []p
 	}
 	defer t.sellerCalls.Release(int64(len(calls)))
 	slot := t.work.newSlot(classSeller)
-	if err := t.acquireSlot(ctx, slot); err != nil {
+	if err := t.acquireSlot(waitContext, slot); errors.Is(err, context.DeadlineExceeded) {
+		return nil, errBusy
+	} else if err != nil {
 		return nil, err
 	}
 	defer slot.release()

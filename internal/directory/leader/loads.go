@@ -103,10 +103,27 @@ func (t *Tracker) GetClusterTime(now time.Duration) int64 {
 	return (now + t.loads.clockOffset).Milliseconds()
 }
 
+// relayLoad is what a sample has of a session's report.
+type relayLoad struct {
+	nodeID      string
+	rates       [4]int64 // see protocol.Loads
+	waitSeconds int
+	// sampleNumber is Tracker.sampleCount as of the latest sample that has the relay.
+	sampleNumber uint64
+}
+
+func newRelayLoad(nodeID string, report *topology.Report) relayLoad {
+	return relayLoad{
+		nodeID: nodeID, waitSeconds: int((report.ServedWait + time.Second - 1) / time.Second),
+		rates: [4]int64{int64(report.Free), int64(report.ReserveFree), int64(report.Spare), int64(report.Refill)},
+	}
+}
+
 // SampleLoads returns a fresh sample for a relay of region, without NextCapacityIn.
 func (t *Tracker) SampleLoads(region string) *protocol.Loads {
 	sample := t.loads.all
 	if len(sample) > MaxSampleSize {
+		t.sampleCount++
 		sample = t.appendSample(make([]*Session, 0, MaxSampleSize), t.loads.all, uniformSampleSize)
 		sample = t.appendSample(sample, t.loads.regions[region], regionSampleSize)
 		sample = t.appendSample(sample, t.loads.central, centralSampleSize)
@@ -118,13 +135,12 @@ func (t *Tracker) SampleLoads(region string) *protocol.Loads {
 		UpgradedBefore: t.loads.upgradedBefore, CDN: t.loads.cdn, SiteLink: t.loads.siteLink,
 	}
 	for index, session := range sample {
-		loads.NodeIDs[index] = session.node.ID
-		loads.Rates[index] = [4]int64{int64(session.Report.Free), int64(session.Report.ReserveFree), int64(session.Report.Spare), int64(session.Report.Refill)}
-		if wait := session.Report.ServedWait; wait > 0 {
+		loads.NodeIDs[index], loads.Rates[index] = session.load.nodeID, session.load.rates
+		if session.load.waitSeconds > 0 {
 			if loads.ServedWaits == nil {
 				loads.ServedWaits = make([]int, len(sample))
 			}
-			loads.ServedWaits[index] = int((wait + time.Second - 1) / time.Second)
+			loads.ServedWaits[index] = session.load.waitSeconds
 		}
 	}
 	return loads
@@ -135,8 +151,10 @@ func (t *Tracker) appendSample(sample, population []*Session, count int) []*Sess
 	for index := range min(count, len(population)) {
 		drawn := index + t.random.IntN(len(population)-index)
 		population[index], population[drawn] = population[drawn], population[index]
-		if !slices.Contains(sample, population[index]) {
-			sample = append(sample, population[index])
+	}
+	for _, session := range population[:min(count, len(population))] {
+		if session.load.sampleNumber != t.sampleCount {
+			session.load.sampleNumber, sample = t.sampleCount, append(sample, session)
 		}
 	}
 	return sample

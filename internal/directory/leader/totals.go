@@ -65,14 +65,27 @@ func (t *Tracker) SumReports() {
 }
 
 func (t *Tracker) sumBatch() {
-	for count := 0; count < scan.BatchSize && len(t.reportChanges) > 0; count++ {
+	for remaining := scan.BatchSize; remaining > 0 && len(t.reportChanges) > 0; {
 		change := &t.reportChanges[0]
-		if len(change.added)+len(change.removed) == 0 {
-			t.reportChanges = slices.Delete(t.reportChanges, 0, 1)
-		} else {
+		t.prefetchTotals(change.removedTotals[:min(remaining, len(change.removedTotals))])
+		for ; remaining > 0 && !change.isDone(); remaining-- {
 			t.sumNextStream(change)
 		}
+		if change.isDone() {
+			t.reportChanges = slices.Delete(t.reportChanges, 0, 1)
+		}
 	}
+}
+
+func (c *reportChange) isDone() bool { return len(c.added)+len(c.removed) == 0 }
+
+// prefetchTotals reads both ends of each of totals. Their cache misses overlap here, and would not in sumNextStream.
+func (t *Tracker) prefetchTotals(totals []*StreamTotal) {
+	sum := 0
+	for _, total := range totals {
+		sum += total.ViewerCount + total.reportCount
+	}
+	t.prefetchedSum = sum
 }
 
 // sumNextStream moves the lowest name of change into the totals.

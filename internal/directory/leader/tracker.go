@@ -29,6 +29,8 @@ const (
 
 // Session is what the leader knows of one node's current incarnation.
 type Session struct {
+	load relayLoad // first, so that it has one cache line
+
 	// Reported is false until the first heartbeat of this term. The other exported fields describe the last one.
 	Reported bool
 	HeardAt  time.Duration
@@ -114,6 +116,7 @@ type Tracker struct {
 	// idle and settled describe the last PlanMaintenance.
 	idle, settled  bool
 	loads          loadIndex
+	sampleCount    uint64
 	assessment     healthscore.Assessment
 	headroomClaims headroomClaims
 	rangeLimiter   rangeLimiter
@@ -127,6 +130,7 @@ type Tracker struct {
 	hasNewRefusal, hasNothingToPlace bool
 	// reportChanges wait to be added to streams, oldest first.
 	reportChanges []reportChange
+	prefetchedSum int // only keeps the compiler from removing prefetchTotals
 
 	cues              CueBoard
 	ladderStreams     []string
@@ -180,6 +184,7 @@ func (t *Tracker) RecordHeartbeat(node *state.Node, revision uint64, report topo
 	session.Clock.AddSample(report.WallTime, now)
 	report.Sealed = report.Sealed || session.Report.Sealed // heartbeats can be reordered
 	session.Reported, session.HeardAt, session.Revision, session.Report = true, now, revision, report
+	session.load = newRelayLoad(node.ID, &report)
 	session.leaseEnd, session.hasExited = now+LeaseDuration, nil
 }
 
