@@ -85,12 +85,7 @@ func startFleet(b *testing.B) *fleet {
 	}
 	f.epochs = make([]atomic.Uint32, len(f.streams))
 	f.cluster = startCluster(b, fleetReplicaCount, config.Directory{ShardCount: f.shardCount})
-	f.cluster.addresses = nil // the agents bypass the proxies, which would triple their file descriptors
-	for _, replica := range f.cluster.replicas {
-		replica.stop()
-		f.processes = append(f.processes, startReplicaProcess(b, replica))
-		f.cluster.addresses = append(f.cluster.addresses, *replica.nodeProxy.target.Load())
-	}
+	f.processes = f.cluster.startReplicaProcesses(b)
 	for shard := range f.shardCount {
 		for _, hall := range topology.Halls {
 			f.startOrigin(hall, shard)

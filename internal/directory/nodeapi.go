@@ -131,10 +131,12 @@ func (s *server) newLeaderHandler(
 	})
 }
 
-// acquireSlot fails if t has ended during the wait.
+var errBusy = fmt.Errorf("%w: the leader is short of CPU time", state.ErrUnavailable)
+
+// acquireSlot also fails if t has ended during the wait.
 func (t *term) acquireSlot(ctx context.Context, slot *workSlot) error {
-	if err := slot.acquire(ctx); err != nil {
-		return err
+	if slot.acquire(ctx) != nil {
+		return errBusy
 	}
 	if current, _ := t.getTerm(); current != t {
 		slot.release()
@@ -159,10 +161,15 @@ func (t *term) logDrain(drain state.Drain) {
 	t.logger.Info("drain started", "node", drain.NodeID, "cause", drain.Cause)
 }
 
-// serveHeartbeat never refuses for lack of CPU time. A node has one heartbeat in flight, so a slow leader gets fewer.
+// serveHeartbeat waits its turn. A node has one heartbeat in flight, so a slow leader gets fewer.
 func (t *term) serveHeartbeat(ctx context.Context, peer auth.Identity, body []byte) ([]byte, error) {
+	waitContext, cancel := context.WithTimeout(ctx, leader.MaxHeartbeatWait)
+	defer cancel()
 	slot := t.work.newSlot(classHeartbeat)
-	if err := t.acquireSlot(ctx, slot); err != nil {
+	if err := t.acquireSlot(waitContext, slot); err != nil {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		t.tracker.RecordUnservedHeartbeat(t.state, peer.NodeID, t.getElapsed())
 		return nil, err
 	}
 	defer slot.release()

@@ -47,10 +47,29 @@ type replicaUsage struct {
 	MutexHolds map[string]float64
 }
 
+// startReplicaProcesses replaces the cluster's replicas by processes. Nodes and peers reach those without the proxies,
+// whose goroutines would wait behind every agent of the benchmark.
+func (c *testCluster) startReplicaProcesses(b *testing.B) (processes []*replicaProcess) {
+	c.addresses = nil
+	for _, replica := range c.replicas {
+		replica.stop()
+		settings := &replica.settings
+		settings.Listen, settings.Directory.AdminListen = reserveAddresses(b)
+		settings.Advertise, c.addresses = settings.Listen, append(c.addresses, settings.Listen)
+	}
+	for _, replica := range c.replicas {
+		replica.settings.Replicas = c.addresses
+		processes = append(processes, startReplicaProcess(b, replica))
+	}
+	return processes
+}
+
 // startReplicaProcess runs replica, which must be stopped, behind its proxies.
 func startReplicaProcess(b *testing.B, replica *testReplica) *replicaProcess {
 	settings := replica.settings
-	settings.Listen, settings.Directory.AdminListen = reserveAddresses(b)
+	if settings.Listen == "" {
+		settings.Listen, settings.Directory.AdminListen = reserveAddresses(b)
+	}
 	replica.nodeProxy.target.Store(&settings.Listen)
 	replica.adminProxy.target.Store(&settings.Directory.AdminListen)
 	arguments := []string{os.Args[0], "-test.run", "TestReplicaProcess", "-replica-profiles", *profileDirectory}

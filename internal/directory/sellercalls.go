@@ -3,7 +3,6 @@ package directory
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net/http"
 	"time"
@@ -23,8 +22,6 @@ const (
 	// maxSellerWait leaves a call that starts the time to be answered within a gateway's timeout of 1.5 s.
 	maxSellerWait = 500 * time.Millisecond
 )
-
-var errBusy = fmt.Errorf("%w: the leader is busy with other sellers' requests", state.ErrUnavailable)
 
 // sellerPlan is a call that has been checked.
 type sellerPlan struct {
@@ -101,9 +98,7 @@ func (t *term) runSellerCalls(ctx context.Context, peer auth.Identity, calls []p
 	}
 	defer t.sellerCalls.Release(int64(len(calls)))
 	slot := t.work.newSlot(classSeller)
-	if err := t.acquireSlot(waitContext, slot); errors.Is(err, context.DeadlineExceeded) {
-		return nil, errBusy
-	} else if err != nil {
+	if err := t.acquireSlot(waitContext, slot); err != nil {
 		return nil, err
 	}
 	defer slot.release()

@@ -43,6 +43,7 @@ type workSlot struct {
 	queue      *workQueue
 	class      workClass
 	acquiredAt time.Time // zero while it is not held
+	wasHeld    bool
 }
 
 func newWorkQueue(slotCount int) *workQueue { return &workQueue{freeCount: slotCount} }
@@ -50,28 +51,31 @@ func newWorkQueue(slotCount int) *workQueue { return &workQueue{freeCount: slotC
 // newSlot returns a slot that is not held yet.
 func (q *workQueue) newSlot(class workClass) *workSlot { return &workSlot{queue: q, class: class} }
 
-// getDelay returns how long the oldest waiter of class has waited.
+// getDelay returns how long the next waiter of class has waited.
 func (q *workQueue) getDelay(class workClass) time.Duration {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if oldest := q.waiters[class].Front(); oldest != nil {
-		return time.Since(oldest.Value.(*workWaiter).queuedAt)
+	if next := q.waiters[class].Front(); next != nil {
+		return time.Since(next.Value.(*workWaiter).queuedAt)
 	}
 	return 0
 }
 
-// acquire waits until s is held, or ctx ends.
+// acquire waits until s is held, or ctx ends. Work that has begun precedes the other waiters of its class.
 func (s *workSlot) acquire(ctx context.Context) error {
 	q := s.queue
 	q.mutex.Lock()
 	waiter := &workWaiter{queuedAt: time.Now(), admitted: make(chan struct{})}
 	element := q.waiters[s.class].PushBack(waiter)
+	if s.wasHeld {
+		q.waiters[s.class].MoveToFront(element)
+	}
 	q.virtualTimes[s.class] = max(q.virtualTimes[s.class], q.servedTime)
 	q.admitNext()
 	q.mutex.Unlock()
 	select {
 	case <-waiter.admitted:
-		s.acquiredAt = time.Now()
+		s.acquiredAt, s.wasHeld = time.Now(), true
 		return nil
 	case <-ctx.Done():
 	}

@@ -133,6 +133,14 @@ func (t *Tracker) extendLeasesInMassSilence(nodes []*state.Node, now time.Durati
 // SetQueueDelay tells PlanMaintenance how long the oldest heartbeat has been waiting for the leader's CPU.
 func (t *Tracker) SetQueueDelay(delay time.Duration) { t.queueDelay = delay }
 
+// RecordUnservedHeartbeat extends the lease of a node whose heartbeat the leader has had no time to read.
+func (t *Tracker) RecordUnservedHeartbeat(replicated *state.State, nodeID string, now time.Duration) {
+	if node := replicated.Nodes[nodeID]; node != nil && node.Alive {
+		session := t.openSession(node, now)
+		session.leaseEnd = max(session.leaseEnd, now+LeaseDuration+MaxHeartbeatWait)
+	}
+}
+
 // extendLeasesByQueueDelay keeps the leader's own delay from counting as a node's silence. It allows that delay twice,
 // since a node can give up one heartbeat in the queue.
 func (t *Tracker) extendLeasesByQueueDelay(nodes []*state.Node) {

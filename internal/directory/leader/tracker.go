@@ -21,6 +21,9 @@ const (
 	LeaseDuration = 3 * time.Second
 	// FirstLeaseDuration is longer, because the nodes must first find the new leader.
 	FirstLeaseDuration = 5 * time.Second
+	// MaxHeartbeatWait in the leader's queue leaves the answer a second of the node's timeout. A full queue would
+	// otherwise serve each heartbeat just as its node gives up.
+	MaxHeartbeatWait = 2 * time.Second
 	// overdueAge is the silence after which a relay gets no new slots and appears in no load sample.
 	overdueAge = 1750 * time.Millisecond
 	// MassSilenceLimit is how long leases are extended while most, but not all, nodes are overdue.

@@ -284,3 +284,14 @@ func TestLeadersQueueDelayDoesNotCountAsSilence(t *testing.T) {
 		t.Fatal("a silent node is alive after 8 s")
 	}
 }
+
+func TestUnservedHeartbeatsKeepTheLease(t *testing.T) {
+	f := newFleet(6)
+	for range 5 {
+		f.tracker.RecordUnservedHeartbeat(f.state, "r0", f.now)
+		f.runFor(4*time.Second, f.ids[2:])
+	}
+	if !f.state.Nodes["r0"].Alive || f.state.Nodes["r1"].Alive {
+		t.Fatalf("%+v has sent heartbeats, and %+v none", f.state.Nodes["r0"], f.state.Nodes["r1"])
+	}
+}
