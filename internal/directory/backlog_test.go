@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"os/exec"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -26,7 +27,7 @@ const (
 	// A seller gives up an attempt after sellerTimeout, and starts the next after sellerRetryDelay.
 	sellerTimeout    = 1500 * time.Millisecond
 	sellerRetryDelay = time.Second
-	// stealPeriod is the mean interval at which -stolen-share stops a replica.
+	// stealPeriod is the interval at which -stolen-share stops a replica.
 	stealPeriod = 50 * time.Millisecond
 )
 
@@ -122,13 +123,14 @@ func (f *fleet) printProgress(ctx context.Context, grantCount *atomic.Int64) {
 	}
 }
 
-// stealTime stops the process for share of the time until ctx ends, as a busy hypervisor does.
+// stealTime stops the process for share of the time until ctx ends, as a busy hypervisor does. A goroutine would wait
+// behind the agents, and leave it stopped for seconds.
 func (p *replicaProcess) stealTime(ctx context.Context, share float64) {
-	for share > 0 && ctx.Err() == nil {
-		period := float64(rand.N(2 * stealPeriod))
-		_ = p.command.Process.Signal(syscall.SIGSTOP) // the next exchange reports a process that has exited
-		time.Sleep(time.Duration(share * period))
-		_ = p.command.Process.Signal(syscall.SIGCONT)
-		time.Sleep(time.Duration((1 - share) * period))
+	if share == 0 {
+		return
 	}
+	script := fmt.Sprintf("while kill -STOP %[1]d; do sleep %.3[2]f; kill -CONT %[1]d; sleep %.3[3]f; done",
+		p.command.Process.Pid, share*stealPeriod.Seconds(), (1-share)*stealPeriod.Seconds())
+	_ = exec.CommandContext(ctx, "sh", "-c", script).Run() // it reports the end of ctx
+	requireNoError(p.b, p.command.Process.Signal(syscall.SIGCONT))
 }

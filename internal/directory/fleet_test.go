@@ -86,6 +86,10 @@ func startFleet(b *testing.B) *fleet {
 	f.epochs = make([]atomic.Uint32, len(f.streams))
 	f.cluster = startCluster(b, fleetReplicaCount, config.Directory{ShardCount: f.shardCount})
 	f.processes = f.cluster.startReplicaProcesses(b)
+	for _, process := range f.processes {
+		process.startProfile("start")
+		defer process.endProfile()
+	}
 	for shard := range f.shardCount {
 		for _, hall := range topology.Halls {
 			f.startOrigin(hall, shard)
