@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -103,17 +104,22 @@ func checkHLSRendition(history []event, report reportFunc) {
 	}
 }
 
-// checkHLSSession requires that a player of classHLS keeps its session and its position, and that no request of a
-// player of classLiveHLS fails at a relay that was removed in the same window.
+// checkHLSSession requires that a player of classHLS keeps its session and its position. No request of a player of
+// classLiveHLS may fail at a relay that was removed in the same window, unless its playlist is from after that one's return.
 func checkHLSSession(history []event, report reportFunc) {
-	isRemoved := map[string]bool{}
+	returnTimes, playlistTimes := map[string]time.Duration{}, map[string]time.Duration{}
 	for _, e := range history {
+		returnTime, wasRemoved := returnTimes[e.Node]
 		switch {
 		case e.Kind == kindWindow:
-			clear(isRemoved)
+			clear(returnTimes)
 		case e.Kind == kindRemovable:
-			isRemoved[e.Node] = true
-		case e.Kind == kindHLSError && e.Class == classLiveHLS && isRemoved[e.Node]:
+			returnTimes[e.Node] = math.MaxInt64
+		case e.Kind == kindActive && wasRemoved:
+			returnTimes[e.Node] = e.At
+		case e.Kind == kindPlaylist:
+			playlistTimes[e.Client] = e.At
+		case e.Kind == kindHLSError && e.Class == classLiveHLS && wasRemoved && playlistTimes[e.Client] < returnTime:
 			report(e, "an HLS player needed a removed relay")
 		case e.Kind == kindHLSLost && e.Class != classBasicHLS && e.Class != classLiveHLS:
 			report(e, "an HLS player was dropped or skipped")

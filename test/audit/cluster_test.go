@@ -36,6 +36,7 @@ type node struct {
 	rtmpAddress, srtAddress            string // of an owned relay
 	executable, keyDirectory           string
 	configPath, dataDirectory, logPath string
+	arguments                          []string // nil for a node of the product
 	environment                        []string
 	groupID                            uint32 // if not 0, the group of its process, by which nft tells its sockets
 	process                            *os.Process
@@ -54,7 +55,9 @@ type cluster struct {
 	lastPort                            atomic.Int32
 	network                             *network       // nil without proxies
 	provider                            *cloudProvider // nil without a cloud
-	nodes                               []*node        // all but the cloud relays
+	storage                             *node          // nil without an archive
+	archiveSettings                     string
+	nodes                               []*node // all but the cloud relays
 	replicas, origins, centrals, edges  []*node
 	relayIDs                            sync.Map    // by the base URL of an entry port or a resume port
 	tlsConfig                           *tls.Config // nil without TLS
@@ -101,6 +104,9 @@ func (c *cluster) startNode(n *node) {
 	c.requireNoError(err)
 	defer logFile.Close()
 	command := exec.Command(n.executable, n.role, "--config", n.configPath, "--key-directory", n.keyDirectory)
+	if n.arguments != nil {
+		command = exec.Command(n.executable, n.arguments...)
+	}
 	command.Stdout, command.Stderr = logFile, logFile
 	command.Env = slices.Concat(os.Environ(), []string{"GOMAXPROCS=2"}, n.environment)
 	if n.groupID != 0 {
@@ -115,10 +121,17 @@ func (c *cluster) startNode(n *node) {
 	n.isExitExpected.Store(false)
 	go func() {
 		defer close(exited)
-		if err := command.Wait(); !n.isExitExpected.Load() || command.ProcessState.ExitCode() > 0 {
+		err := command.Wait()
+		if (!n.isExitExpected.Load() || command.ProcessState.ExitCode() > 0) && !wasBarred(n) {
 			c.addEvent(event{Kind: kindNodeFailed, Node: n.id, Detail: fmt.Sprint("exit: ", err)})
 		}
 	}()
+}
+
+// wasBarred reports whether n is a cloud relay that the directory has refused, as it does one that it no longer needs.
+func wasBarred(n *node) bool {
+	text, _ := os.ReadFile(n.logPath) // an unreadable log excuses nothing
+	return bytes.Contains(text, []byte("is not waiting for its first start"))
 }
 
 func (c *cluster) recordHallState(n *node, kind eventKind) {
@@ -164,12 +177,21 @@ func (c *cluster) fetchURL(method, url, token string) (status int, body []byte) 
 }
 
 func (c *cluster) fetchURLWithBody(method, url, token, requestBody string) (status int, body []byte) {
+	return c.sendWithClient(c.httpClient, method, url, token, requestBody)
+}
+
+func (c *cluster) newHTTPClient() *http.Client {
+	transport := &http.Transport{TLSClientConfig: c.tlsConfig}
+	return &http.Client{Timeout: attemptTimeout, CheckRedirect: c.checkRedirect, Transport: transport}
+}
+
+func (c *cluster) sendWithClient(client *http.Client, method, url, token, requestBody string) (status int, body []byte) {
 	request, err := http.NewRequestWithContext(c.ctx, method, url, strings.NewReader(requestBody))
 	c.requireNoError(err)
 	if token != "" {
 		request.Header.Set("Authorization", "Bearer "+token)
 	}
-	response, err := c.httpClient.Do(request)
+	response, err := client.Do(request)
 	if err != nil {
 		return 0, nil
 	}
@@ -192,6 +214,7 @@ func (c *cluster) waitUntilActive(relay *node) {
 		status, _ := c.fetchURL("GET", relay.monitorURL+"/readyz", "")
 		return status == http.StatusOK && c.getNodeState(relay) == "active"
 	})
+	c.addEvent(event{Kind: kindActive, Node: relay.id})
 }
 
 // waitUntilReady waits for every node but the cloud relays.

@@ -183,6 +183,18 @@ func TestFinalGapMayReachTheNextEpochOnlyAfterAnEnd(t *testing.T) {
 	}
 }
 
+func TestHLSPlayerMayFailAtARelayOnlyByAPlaylistFromAfterItsReturn(t *testing.T) {
+	for playlistTime, expectsViolation := range map[time.Duration]bool{6 * time.Second: true, 8 * time.Second: false} {
+		history := append(buildScenarioHistory(),
+			event{At: 7 * time.Second, Kind: kindActive, Node: "edge-0"},
+			event{At: playlistTime, Kind: kindPlaylist, Client: "player"},
+			event{At: 9 * time.Second, Kind: kindHLSError, Client: "player", Class: classLiveHLS, Node: "edge-0"})
+		if violations := listViolations(checkHLSSession, sortByTime(history)); (len(violations) > 0) != expectsViolation {
+			t.Errorf("with a playlist at %v, the violations are %v", playlistTime, violations)
+		}
+	}
+}
+
 func TestAckNeedsOnlyTheHallsOfItsShard(t *testing.T) {
 	for shard, expectsViolation := range []bool{true, false} {
 		history := append(buildScenarioHistory(),

@@ -23,7 +23,7 @@ type layout struct {
 	hasNetfilter                      bool          // nft makes partitions; needs root and a network namespace
 	hasNodeKeys                       bool          // each node has its own keys, and not those of its role
 	entersAtCentrals                  bool
-	hasCloud, hasEncoders             bool
+	hasCloud, hasEncoders, hasArchive bool
 	usesTLS                           bool
 	hasCostlyHandshakes               bool // RSA, and no TLS session is resumed
 }
@@ -44,9 +44,12 @@ func startCluster(ctx context.Context, t *testing.T, executable, directory strin
 	if l.usesTLS {
 		c.tlsSettings = c.createCertificate(c.host)
 	}
-	transport := &http.Transport{DisableKeepAlives: true, TLSClientConfig: c.tlsConfig}
-	c.httpClient = &http.Client{Timeout: attemptTimeout, CheckRedirect: c.checkRedirect, Transport: transport}
+	c.httpClient = c.newHTTPClient()
+	c.httpClient.Transport.(*http.Transport).DisableKeepAlives = true
 
+	if l.hasArchive {
+		c.archiveSettings = c.startStorage()
+	}
 	c.configureReplicas()
 	c.configureShard(0)
 	for index := range 3 {
@@ -147,7 +150,8 @@ func (c *cluster) configureShard(shard int) (origins []*node) {
 	for _, hall := range []string{"a", "b"} {
 		origin := c.addOwnedNode("origin", fmt.Sprint("origin-", hall, shard))
 		origin.hall, origin.shard = hall, shard
-		c.writeConfig(origin, fmt.Sprintf("egress_mbps: %d\norigin:\n  hall: %s\n  shard: %d", c.originMbps, hall, shard))
+		settings := fmt.Sprintf("egress_mbps: %d\norigin:\n  hall: %s\n  shard: %d", c.originMbps, hall, shard)
+		c.writeConfig(origin, settings+c.archiveSettings)
 		origins = append(origins, origin)
 	}
 	c.origins = append(c.origins, origins...)

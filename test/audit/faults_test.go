@@ -312,6 +312,9 @@ func (c *cluster) restartWhenSealed(relay *node) {
 	c.waitUntil(relay.id+" is sealed", func() bool { return c.getNodeState(relay) == "sealed" })
 	c.addEvent(event{Kind: kindRemovable, Node: relay.id})
 	c.killNodes(relay)
+	if c.outage != 0 { // a scenario's HLS players must not need it meanwhile
+		time.Sleep(time.Second)
+	}
 	c.startNode(relay)
 	c.waitUntilActive(relay)
 }

@@ -42,7 +42,7 @@ const (
 	// Recordings.
 	kindHallRead eventKind = "hall_read" // the read named Client starts, of the hall Detail
 	kindStored   eventKind = "stored"    // that read returned a rendition; Index is the shard
-	kindOnDisk   eventKind = "on_disk"   // a log file of Node contains a payload of the epoch of Sequence
+	kindOnDisk   eventKind = "on_disk"   // a log file or an object of Node is of the epoch of Sequence
 	kindListing  eventKind = "listing"   // a relay's listing of Stream has SegmentCounts
 	kindDeleted  eventKind = "deleted"   // a deletion up to Sequence, requested at Since, has returned
 	// kindRecording is a playlist of a rewind or a clip, as Detail says. A clip's ID names Sequence and Last.
@@ -75,6 +75,7 @@ const (
 	kindHallDown   eventKind = "hall_down"   // recorded after the origin has stopped running; Index is its shard
 	kindHallUp     eventKind = "hall_up"     // recorded before it runs again
 	kindStarted    eventKind = "started"     // recorded before a process starts
+	kindActive     eventKind = "active"      // the relay was seen ready and active after its start
 	kindRemovable  eventKind = "removable"   // the relay was seen sealed, or has exited after SIGTERM
 	kindNodeFailed eventKind = "node_failed" // an unrequested exit, a panic or a data race
 )

@@ -26,9 +26,16 @@ type clip struct{ stream, id string }
 func (c *cluster) fetchRecording(recording event, playlistURL string, shouldFetch func(count int) bool) bool {
 	base, err := url.Parse(playlistURL)
 	c.requireNoError(err)
-	status, body := c.fetchURL("GET", playlistURL, "")
+	client := c.newHTTPClient() // a relay counts each connection as a player
+	defer client.CloseIdleConnections()
+	fetch := func(target string) (status int, body []byte) {
+		if status, body = c.sendWithClient(client, "GET", target, "", ""); status != http.StatusOK {
+			c.addEvent(event{Kind: kindReplayRefused, Stream: recording.Stream, Detail: fmt.Sprint(status), Message: string(body)})
+		}
+		return status, body
+	}
+	status, body := fetch(playlistURL)
 	if status != http.StatusOK {
-		c.addEvent(event{Kind: kindReplayRefused, Stream: recording.Stream, Detail: fmt.Sprint(status), Message: string(body)})
 		return false
 	}
 	recording.Kind, recording.Node = kindRecording, c.getRelayID(base)
@@ -47,7 +54,7 @@ func (c *cluster) fetchRecording(recording event, playlistURL string, shouldFetc
 		if !shouldFetch(len(entries)) {
 			continue
 		}
-		status, payload := c.fetchURL("GET", target.String(), "")
+		status, payload := fetch(target.String())
 		if status != http.StatusOK {
 			return false
 		}

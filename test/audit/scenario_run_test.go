@@ -20,9 +20,9 @@ const settleDuration = 6 * time.Second
 type scenario struct {
 	run func(*scenarioRun)
 	// coverage names the events, beside those of every scenario, without which the run proves nothing.
-	coverage                            string
-	hasNetfilter, hasCloud, hasEncoders bool
-	hasRegions                          bool // six edges in three regions, in place of five in one
+	coverage                                        string
+	hasNetfilter, hasCloud, hasEncoders, hasArchive bool
+	hasRegions                                      bool // six edges in three regions, in place of five in one
 }
 
 // scenarioRun is the state of one scenario. Only the scenario's goroutine calls its steps.
@@ -66,6 +66,7 @@ func TestScenario(t *testing.T) {
 		edgeCount: 5, regionCount: 1, edgeMbps: 50, centralMbps: 50, originMbps: 500, outage: 5 * time.Second,
 		hasNodeKeys: true, entersAtCentrals: true, usesTLS: *tlsFlag, hasCostlyHandshakes: true,
 		hasNetfilter: selected.hasNetfilter, hasCloud: selected.hasCloud, hasEncoders: selected.hasEncoders,
+		hasArchive: selected.hasArchive,
 	}
 	if selected.hasRegions {
 		l.edgeCount, l.regionCount = 6, 3

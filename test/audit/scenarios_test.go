@@ -23,6 +23,7 @@ var scenarios = map[string]scenario{
 	"drains":       {run: runDrains, coverage: "removable accepted:drain"},
 	"regions":      {run: runRegions, coverage: "refused:queued accepted:resume", hasRegions: true},
 	"cloud":        {run: runCloud, coverage: "removable", hasCloud: true},
+	"archive":      {run: runArchive, coverage: "deleted on_disk " + videoCoverage, hasEncoders: true, hasArchive: true},
 	"cuts":         {run: runCuts, coverage: "accepted:upstream_lost backfill", hasNetfilter: true},
 	"slow-link":    {run: runSlowLink, coverage: "gap", hasNetfilter: true},
 	"mixed":        {run: runMixed, coverage: "raised session backfill", hasNetfilter: true},
