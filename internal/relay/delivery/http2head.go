@@ -131,7 +131,7 @@ func (f *http2Framer) handleContinuation(frame *http2.ContinuationFrame) error {
 // decodeBlock returns a parser that is valid until the worker's next request.
 func (f *http2Framer) decodeBlock(fragments []byte) (*headParser, error) {
 	w := f.worker
-	if request, isMatch := f.template.matchBlock(fragments); isMatch {
+	if request, isMatch := f.template.matchBlock(fragments, &w.path); isMatch {
 		w.head = headParser{Request: request, pseudoCount: 1, isChecked: true}
 		return &w.head, nil
 	}

@@ -72,15 +72,23 @@ func (f *http2Framer) takeOutput(pacedLimit int) (head, body []byte, isShared bo
 				limit = min(limit, pacedLimit)
 				pacedLimit -= min(limit, len(x.body))
 			}
-			buffer = f.appendResponse(buffer, x, x.takeBody(limit))
+			piece := x.takeBody(limit)
+			if len(piece) > 0 || x.head != nil || x.isEnding && len(x.body) == 0 {
+				buffer = append(buffer, body...) // only the last frames can stay in the cache
+				buffer, body = f.frameResponse(buffer, x, piece)
+			}
 		}
 	}
 	f.worker.plaintext = buffer
-	return nil, buffer, false
+	if body == nil {
+		return nil, buffer, false
+	}
+	return buffer, body, false
 }
 
-// appendResponse frames x's head, if that is due, and piece of its body.
-func (f *http2Framer) appendResponse(buffer []byte, x *Exchange, piece []byte) []byte {
+// frameResponse appends x's head, if that is due, and the frames of piece of its body. It returns those frames
+// separately if they are in the worker's cache.
+func (f *http2Framer) frameResponse(buffer []byte, x *Exchange, piece []byte) (_, cached []byte) {
 	x.isFramed = x.isEnding && len(x.body) == 0
 	x.sendWindow -= len(piece)
 	f.sendWindow -= len(piece)
@@ -88,19 +96,14 @@ func (f *http2Framer) appendResponse(buffer []byte, x *Exchange, piece []byte) [
 		endsStream := x.isFramed && len(piece) == 0
 		buffer = appendHeaderBlock(buffer, x.streamID, x.head.getHTTP2Block(), endsStream)
 		if x.head = nil; endsStream {
-			return buffer
+			return buffer, nil
 		}
 	}
-	for len(piece) > maxFrameSize {
-		buffer = appendFrame(buffer, http2.FrameData, 0, x.streamID, piece[:maxFrameSize])
-		piece = piece[maxFrameSize:]
+	isLive := x.isShared && x.class != ClassBackground // the cache would keep a whole recording in memory
+	if isLive && len(piece) >= minCachedSize && len(piece) <= maxPieceSize {
+		return buffer, f.worker.bodies.frameBody(piece, x.streamID, x.isFramed)
 	}
-	if x.isFramed {
-		return appendFrame(buffer, http2.FrameData, http2.FlagDataEndStream, x.streamID, piece)
-	} else if len(piece) > 0 {
-		return appendFrame(buffer, http2.FrameData, 0, x.streamID, piece)
-	}
-	return buffer
+	return appendDataFrames(buffer, x.streamID, piece, x.isFramed), nil
 }
 
 func appendHeaderBlock(buffer []byte, streamID uint32, block []byte, endsStream bool) []byte {

@@ -20,6 +20,11 @@ func checkTemplate(t *rapid.T) {
 	var block bytes.Buffer
 	encoder := hpack.NewEncoder(&block)
 	paths := []string{"/a", "/b?" + strings.Repeat("Z", 124), "/" + strings.Repeat("0", 400), "/~~~~", "no slash"}
+	for _, ticket := range []string{"Zm9v-1_b", "Zm9v-1_c", strings.Repeat("a0", 100)} {
+		for _, name := range []string{"0/1.m4s", "1/live.m3u8?_HLS_msn=7", "steering.json", "0/a b"} {
+			paths = append(paths, "/v1/streams/star/hls/"+ticket+"/"+name)
+		}
+	}
 	agents := []string{"usual", "usual", "usual", "usual", "other", "in\nvalid", strings.Repeat("x", 4000)}
 	for range 30 {
 		block.Reset()

@@ -71,10 +71,14 @@ func AcceptsGzip(acceptEncoding string) bool {
 
 // isValidTarget keeps a target that is echoed in a Location field or a log on one line.
 func isValidTarget(target string) bool {
-	for index := range len(target) {
-		if target[index] <= ' ' || target[index] == 0x7f {
+	return hasOnlyVisibleBytes(target) && (strings.HasPrefix(target, "/") || target == "*")
+}
+
+func hasOnlyVisibleBytes(text string) bool {
+	for index := range len(text) {
+		if text[index] <= ' ' || text[index] == 0x7f {
 			return false
 		}
 	}
-	return strings.HasPrefix(target, "/") || target == "*"
+	return true
 }

@@ -48,6 +48,7 @@ func TestSmallResponseDoesNotWaitForTheLink(t *testing.T) {
 type waiterFunc func()
 
 func (f waiterFunc) Retry(time.Time) { f() }
+func (f waiterFunc) Prefetch()       {}
 
 func TestPartAndItsPlaylistLeaveInOneWrite(t *testing.T) {
 	r := newVirtualRelay(t, budget.NewLimiter(1e9))
@@ -59,8 +60,8 @@ func TestPartAndItsPlaylistLeaveInOneWrite(t *testing.T) {
 		deadline := r.time.Add(time.Second)
 		answerPlaylist := func() { r.pending[0].Respond(newSizedResponse(500), ClassControl) }
 		answerPart := func() { r.pending[1].Respond(newSizedResponse(30_000), ClassPart) }
-		signal.Wait(r.Worker, waiterFunc(answerPlaylist), deadline)
-		signal.Wait(r.Worker, waiterFunc(answerPart), deadline)
+		signal.Wait(r.pending[0], waiterFunc(answerPlaylist), deadline)
+		signal.Wait(r.pending[1], waiterFunc(answerPart), deadline)
 	})
 	c.writeCount = 0
 	signal.Fire()
@@ -71,9 +72,12 @@ func TestPartAndItsPlaylistLeaveInOneWrite(t *testing.T) {
 
 func TestWaiterIsRetriedOnceAtItsDeadline(t *testing.T) {
 	r := newVirtualRelay(t, nil)
+	c := r.addHTTP2Client(initialWindow)
+	c.writeRequest("/playlist", true)
+	c.exchangeFrames()
 	var signal Signal
 	retryCount := 0
-	r.Do(func() { signal.Wait(r.Worker, waiterFunc(func() { retryCount++ }), r.time.Add(time.Second)) })
+	r.Do(func() { signal.Wait(r.pending[0], waiterFunc(func() { retryCount++ }), r.time.Add(time.Second)) })
 	r.run(time.Second - time.Millisecond)
 	earlyCount := retryCount
 	r.run(budget.WakeInterval)

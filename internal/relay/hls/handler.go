@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
+	"github.com/vokalo-live/vokalo/internal/platform/prefetch"
 	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/wire"
@@ -68,13 +69,17 @@ func (s *Server) serveRequest(x *delivery.Exchange, r request, likely *session) 
 		}
 		r.peer = x.GetPeer()
 	}
-	served := &servedRequest{exchange: exchange{session: likely}, server: s, client: x}
+	served := servedRequest{exchange: exchange{session: likely}, server: s, client: x}
 	now := x.GetWorker().Now()
 	answer := s.begin(&served.exchange, r, x.Method == http.MethodHead, s.convertTime(now))
 	if served.session != nil && served.session != x.GetConnectionState() {
 		x.KeepConnection(served.session, s.CountKeptConnections())
 	}
-	served.respondOrWait(answer, now)
+	if answer != nil {
+		served.respond(answer)
+	} else {
+		new(served).wait(now) // only a request that waits is on the heap
+	}
 }
 
 // CountKeptConnections returns how many connections the engine may keep open for sessions.
@@ -82,14 +87,14 @@ func (s *Server) CountKeptConnections() int {
 	return connectionsPerSession*s.countSessions() + s.SpareConnectionCount
 }
 
-func (r *servedRequest) respondOrWait(answer *response, now time.Time) {
-	if answer != nil {
-		r.client.RespondWithMedia(answer, r.getClass(answer), r.findCaptureEnd())
-		return
-	}
+func (r *servedRequest) respond(answer *response) {
+	r.client.RespondWithMedia(answer, r.getClass(answer), r.findCaptureEnd())
+}
+
+func (r *servedRequest) wait(now time.Time) {
 	f := r.session.feed
 	r.client.SetProducer(r)
-	f.changes.Wait(r.client.GetWorker(), r, now.Add(r.deadline-r.server.convertTime(now)))
+	f.changes.Wait(r.client, r, now.Add(r.deadline-r.server.convertTime(now)))
 	if f.current.Load() != r.waitsFor {
 		f.changes.Fire()
 	}
@@ -132,9 +137,24 @@ func (r *servedRequest) findCaptureEnd() time.Time {
 
 // Retry implements delivery.Waiter.
 func (r *servedRequest) Retry(now time.Time) {
-	if !r.client.IsClosed() {
-		r.respondOrWait(r.server.answer(&r.exchange, r.server.convertTime(now)), now)
+	if r.client.IsClosed() {
+		return
 	}
+	if answer := r.server.answer(&r.exchange, r.server.convertTime(now)); answer != nil {
+		r.respond(answer)
+	} else {
+		r.wait(now)
+	}
+}
+
+// Prefetch implements delivery.Waiter.
+func (r *servedRequest) Prefetch() { prefetch.LoadObject(r) }
+
+// ListObjects implements delivery.ObjectLister.
+func (s *session) ListObjects(list *prefetch.List) {
+	prefetch.AddObject(list, s)
+	prefetch.AddString(list, s.ticket)
+	prefetch.AddObject(list, s.placement.Load())
 }
 
 // HandleDrained implements delivery.Producer.
