@@ -429,7 +429,8 @@ export class Viewer {
     const now = performance.now();
     const fallbacks = this.#session?.fallbacks ?? [];
     const receivedShare = record.type === "progress" ? record.receivedShare : 1;
-    const isLate = this.#lag.recordProgress(now, 1000 * record.duration, 1000 * record.transferTime, receivedShare);
+    const [durationMs, transferMs] = [1000 * record.duration, 1000 * record.transferTime];
+    const isLate = this.#lag.recordProgress(now, durationMs, transferMs, receivedShare, this.#latency.roundTripMs);
     if (!isLate || fallbacks.length === 0) {
       return source;
     }

@@ -136,7 +136,7 @@ func (m *Machine) startHandoff(now time.Duration, handoff wire.Handoff) {
 
 // checkLag accounts for a piece of media that lasts duration, and hands the viewer off to a fallback if it is falling behind.
 func (m *Machine) checkLag(now, duration time.Duration, next piece, size int) {
-	isLate := m.lag.recordPiece(duration, next.offset+len(next.data), size)
+	isLate := m.lag.recordPiece(duration, m.latency.GetRoundTrip(), next.offset+len(next.data), size)
 	if isLate && !m.chooser.isSlow() && len(m.fallbacks) > 0 && m.lag.isMoveDue(now) {
 		index := m.lag.recordMove(now, &m.random)
 		m.startHandoff(now, wire.Handoff{URL: m.fallbacks[index%len(m.fallbacks)], Reason: wire.HandoffOverload})

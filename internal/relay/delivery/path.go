@@ -28,9 +28,11 @@ type measuredSocket interface{ MeasurePath() Path }
 // MeasurePath describes the path of x's connection. It costs a system call.
 func (x *Exchange) MeasurePath() Path { return x.connection.measurePath() }
 
-func (c *Connection) measurePath() Path {
+// measurePath also updates the result of Exchange.IsPathLong.
+func (c *Connection) measurePath() (path Path) {
 	if socket, isMeasured := c.socket.(measuredSocket); isMeasured && !c.isClosed() {
-		return socket.MeasurePath()
+		path = socket.MeasurePath()
+		c.probe.isPathLong = path.MinRoundTrip >= longRoundTrip
 	}
-	return Path{}
+	return path
 }

@@ -78,6 +78,7 @@ func (j *Join) limitToPath() {
 // reviewPath raises the requested rendition of a session that its path has limited. Its upgrade then waits for
 // capacity like any other.
 func (s *Session) reviewPath(now time.Time) {
+	s.isPathFull.Store(s.connection.IsPathFull())
 	renditions := s.broadcast.Renditions
 	if s.requested >= s.preferred {
 		return

@@ -3,6 +3,7 @@ package edge
 import (
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
@@ -20,6 +21,7 @@ type Connection interface {
 	GetRendition() int
 	HasUnsentRecords() bool
 	MeasurePath() delivery.Path
+	IsPathFull() bool
 	SendRecord(wire.Message)
 	CloseWithRecord(wire.Message)
 	Upgrade(rendition uint8)
@@ -46,6 +48,8 @@ type Session struct {
 	// preferred is the index of requestedName. requested is lower while pathLimit excludes that.
 	preferred int
 	pathLimit pathLimit
+	// isPathFull follows Connection.IsPathFull, and is read on any goroutine.
+	isPathFull atomic.Bool
 
 	fallbacks    []string
 	recordAt     time.Time // of the latest session record
