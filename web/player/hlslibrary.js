@@ -188,7 +188,8 @@ export class LibraryPlayback {
   }
 
   #prefersParts() {
-    const isLowered = this.#variant < this.#session.variants.length - 1;
+    // The first part shows a picture sooner than its segment, on any path.
+    const isLowered = this.#variant < this.#session.variants.length - 1 && !Number.isNaN(this.#last.number);
     return this.#context.settings.mode === "realtime" && !this.#session.isAtCdn && !isLowered;
   }
 

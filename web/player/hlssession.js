@@ -70,6 +70,8 @@ export class HlsSession {
   #playlists = [];
   #hasListed = false;
   #advancedAt = 0;
+  /** @type {Map<string, Uint8Array<ArrayBuffer>>} what came with the multivariant playlist and is unused, by URL */
+  #inlineBodies = new Map();
 
   /**
    * @param {string} text of the multivariant playlist
@@ -85,6 +87,26 @@ export class HlsSession {
     this.#order = [...pathways.keys()];
     this.#cdnSteeringUrl = this.isAtCdn ? steeringUrl : "";
     this.#nextSteeringAt = performance.now() + (this.isAtCdn ? 0 : RELAY_STEERING_INTERVAL_MS);
+  }
+
+  /** @param {Map<string, Uint8Array<ArrayBuffer>>} resources from parseInline */
+  addInlineResources(resources) {
+    let base = new URL("..", this.getPlaylistUrl(0));
+    for (const [name, body] of [...resources].slice(1)) {
+      const url = new URL(name, base);
+      this.#inlineBodies.set(url.href, body);
+      base = name.endsWith(".m3u8") ? url : base;
+    }
+  }
+
+  /**
+   * Returns the answer that came with the multivariant playlist, once, or else null.
+   * @param {string} url
+   */
+  #takeInlineAnswer(url) {
+    const body = this.#inlineBodies.get(url);
+    this.#inlineBodies.delete(url);
+    return body ? new Answer(url, url, new Response(body), new AbortController()) : null;
   }
 
   get isAtCdn() {
@@ -161,7 +183,8 @@ export class HlsSession {
    * @param {AbortSignal} signal
    */
   async loadPlaylist(variant, directives, signal) {
-    let answer = null;
+    /** @type {Answer | Refusal | null} */
+    let answer = this.#hasListed ? null : this.#takeInlineAnswer(this.getPlaylistUrl(variant));
     if (directives !== "" && this.#steeredId === "" && !this.isAtCdn) {
       const limitMs = directives.includes("_HLS_part") ? PART_BLOCK_TIMEOUT_MS : SEGMENT_BLOCK_TIMEOUT_MS;
       const timeoutMs = Math.max(this.#advancedAt + limitMs - performance.now(), MIN_STAGGER_MS);
@@ -200,6 +223,10 @@ export class HlsSession {
    * @param {AbortSignal} signal
    */
   loadMedia(variant, key, onRead, signal) {
+    const inlined = this.#takeInlineAnswer(this.#mediaUrls.get(this.getPlaylistUrl(variant))?.get(key) ?? "");
+    if (inlined) {
+      return inlined.readAll(SILENCE_TIMEOUT_MS);
+    }
     /**
      * @param {string} id
      * @param {AbortSignal} attemptSignal

@@ -5,6 +5,7 @@ import { Answer } from "./body.js";
 import { sleep } from "./damping.js";
 import { detachSource, startPlaying } from "./element.js";
 import { Entrance } from "./entrance.js";
+import { parseInline } from "./hlsinline.js";
 import { LibraryPlayback } from "./hlslibrary.js";
 import { HlsSession, SessionError } from "./hlssession.js";
 import { UNREACHABLE } from "./race.js";
@@ -142,6 +143,7 @@ export class HlsViewer {
       rendition: this.#preference,
       ticket: this.#entrance.ticket,
       steering: library ? "1" : "",
+      inline: library ? "1" : "",
       lower: library && acceptLower ? "1" : "",
       latency: library && this.#settings.mode === "realtime" ? "low" : "",
     });
@@ -191,10 +193,12 @@ export class HlsViewer {
       return result;
     }
     try {
-      const session = new HlsSession(await result.readText(JOIN_BODY_TIMEOUT_MS), result.url, {
+      const { text, resources } = parseInline(await result.readAll(JOIN_BODY_TIMEOUT_MS));
+      const session = new HlsSession(text, result.url, {
         onMove: this.#listener.onConnect,
         onPlaylist: ({ isInterrupted }) => this.#entrance.recordPlayback(isInterrupted),
       });
+      session.addInlineResources(resources);
       return this.#adoptSession(session, session.isAtCdn ? "overflow" : "join");
     } catch {
       return UNREACHABLE;

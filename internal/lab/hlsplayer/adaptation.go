@@ -75,9 +75,10 @@ func (p *Player) switchLevel(now time.Duration) bool {
 	return true
 }
 
-// followPartPolicy must be called between segments.
+// followPartPolicy must be called between segments. A player below its highest level takes whole ones.
 func (p *Player) followPartPolicy() {
-	if p.path.ignoresParts = p.config.MayGiveUpParts && !p.path.partPolicy.IsSuitable(); p.path.ignoresParts {
+	isSuitable := p.path.partPolicy.IsSuitable() && p.path.levelIndex == len(p.path.bandwidths)-1
+	if p.path.ignoresParts = p.config.MayGiveUpParts && !isSuitable; p.path.ignoresParts {
 		p.playlist = p.playlist.removeParts()
 	}
 }

@@ -16,6 +16,7 @@ type hlsPlayer struct {
 func (a *Agent) NewHLSPlayer(config hlsplayer.Config, observer hlsplayer.Observer) Player {
 	player := &hlsPlayer{agent: a}
 	config.MayGiveUpParts, config.OnLevelChange = a.Adaptation.MeasuresPath, a.Adaptation.OnChoice
+	config.UseInline = config.UseSteering && config.OnLevelChange != nil // the relay chooses the first level
 	player.Player = hlsplayer.New(config, player, observer)
 	return player
 }

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
@@ -35,6 +36,20 @@ func (f *http2Framer) queueSettings() {
 	f.control = appendFrame(make([]byte, 0, 64), http2.FrameSettings, 0, 0, payload)
 	increment := binary.BigEndian.AppendUint32(nil, maxUploadSize-initialWindow)
 	f.control = appendFrame(f.control, http2.FrameWindowUpdate, 0, 0, increment)
+}
+
+// settingsAckDelay covers the time between a client's preface and its first request.
+const settingsAckDelay = 20 * time.Millisecond
+
+// queueSettingsAck lets the first acknowledgement on a long path wait for the first response. A packet of its own would
+// take a tenth of the initial congestion window.
+func (f *http2Framer) queueSettingsAck() {
+	f.control = appendFrame(f.control, http2.FrameSettings, http2.FlagSettingsAck, 0, nil)
+	if f.lastStreamID == 0 && f.measurePath().MinRoundTrip >= longRoundTrip {
+		f.worker.SetTimer(&f.task, f.worker.now.Add(settingsAckDelay))
+	} else {
+		f.markUrgent()
+	}
 }
 
 func (f *http2Framer) queueWindowUpdate(streamID uint32, increment int) {

@@ -78,6 +78,9 @@ func (s *Server) begin(e *exchange, r request, isHead bool, now instant) *respon
 	}
 	current.activeAt.Store(int64(now))
 	current.cancelledAt.Store(0)
+	if r.kind == resourcePlaylist && current.claim.isDistant {
+		current.listedVariant.Store(int32(r.variantIndex))
+	}
 	if r.kind == resourcePlaylist && now-instant(current.listedAt.Swap(int64(now))) > reservationTimeout {
 		s.takeOverPlaylists(e, now)
 	}

@@ -78,7 +78,8 @@ func (s *Server) serveRequest(x *delivery.Exchange, r request, likely *session) 
 	if answer != nil {
 		served.respond(answer)
 	} else {
-		new(served).wait(now) // only a request that waits is on the heap
+		waiting := new(served) // only a request that waits is on the heap
+		waiting.wait(waiting, now)
 	}
 }
 
@@ -91,10 +92,11 @@ func (r *servedRequest) respond(answer *response) {
 	r.client.RespondWithMedia(answer, r.getClass(answer), r.findCaptureEnd())
 }
 
-func (r *servedRequest) wait(now time.Time) {
+// wait has waiter retried when the feed changes, or at r.deadline.
+func (r *servedRequest) wait(waiter delivery.Waiter, now time.Time) {
 	f := r.session.feed
 	r.client.SetProducer(r)
-	f.changes.Wait(r.client, r, now.Add(r.deadline-r.server.convertTime(now)))
+	f.changes.Wait(r.client, waiter, now.Add(r.deadline-r.server.convertTime(now)))
 	if f.current.Load() != r.waitsFor {
 		f.changes.Fire()
 	}
@@ -143,7 +145,7 @@ func (r *servedRequest) Retry(now time.Time) {
 	if answer := r.server.answer(&r.exchange, r.server.convertTime(now)); answer != nil {
 		r.respond(answer)
 	} else {
-		r.wait(now)
+		r.wait(r, now)
 	}
 }
 

@@ -75,6 +75,7 @@ type Server struct {
 	retries             retryTable
 	cdnPeers            cdnPeers
 	metrics             metrics
+	minInlineRoundTrip  time.Duration // the constant, except in tests
 
 	mutex              sync.RWMutex
 	sessions           map[string]*session // by session.ticket
@@ -104,6 +105,7 @@ func NewServer(options Options) *Server {
 		Options: options, clock: newClock(options.Now), random: rand.New(rand.NewPCG(options.Seed, 0)),
 		sessions: map[string]*session{}, feedsByStream: map[string]*feed{},
 		endedFeedsByStream: map[string]*feed{}, unlistedWeights: map[uint64]float64{},
+		minInlineRoundTrip: minInlineRoundTrip,
 	}
 	factory := promauto.With(options.Registerer)
 	newCounter := func(name, help string) prometheus.Counter {

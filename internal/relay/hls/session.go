@@ -48,6 +48,8 @@ type session struct {
 	placement atomic.Pointer[placement] // replaced under Server.mutex
 	isRemoved atomic.Bool
 	hasListed atomic.Bool // it has been sent a playlist
+	// listedVariant is that of the latest request for a playlist.
+	listedVariant atomic.Int32
 
 	// Instants, or 0 for never.
 	activeAt       atomic.Int64
@@ -155,7 +157,8 @@ func (s *Server) addSession(stream, ticket string, c claim, entry *ledger.Entry,
 	}
 	s.Admission.SetSession(entry, added)
 	added.activeAt.Store(int64(now))
-	s.placeSession(added, placement{Destination: playlist.Destination{Ceiling: s.getOwedCeiling(c)}})
+	ceiling := added.limitToDemand(s.getOwedCeiling(c))
+	s.placeSession(added, placement{Destination: playlist.Destination{Ceiling: ceiling}})
 	s.sessions[added.ticket] = added
 	s.ordered = append(s.ordered, added)
 	if c.hasParts {
