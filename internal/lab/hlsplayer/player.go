@@ -204,6 +204,8 @@ func (p *Player) loadPlaylist(now time.Duration) {
 		address = addQuery(address, "_HLS_msn="+number+"&_HLS_part="+partIndex)
 	case p.playlist.canBlockReload && p.next.number >= 0:
 		address = addQuery(address, "_HLS_msn="+strconv.FormatInt(p.next.number, 10))
+	case p.config.UseInline && p.playlistURL == nil:
+		address = addQuery(address, "start=any") // it does not wait for three segments of a stream that has just begun
 	case now < p.reloadAt:
 		p.nextLoadAt = p.reloadAt
 		return

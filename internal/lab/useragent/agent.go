@@ -100,6 +100,9 @@ type Connection struct {
 	dialedAt time.Duration
 	// connectTime, if set, receives the duration of the TCP handshake.
 	connectTime *time.Duration
+	isConnected bool
+	// backup is a second attempt at the TCP handshake, whose original is this connection. See backupDelay.
+	backup, original *Connection
 }
 
 func (a *Agent) connect(relay string) *Connection {
@@ -119,6 +122,9 @@ func (c *Connection) close(mode CloseMode) {
 		c.isClosed = true
 		c.agent.connections = slices.DeleteFunc(c.agent.connections, func(other *Connection) bool { return other == c })
 		c.socket.Close(mode)
+		if c.backup != nil {
+			c.backup.close(CloseReset)
+		}
 	}
 }
 
@@ -133,6 +139,8 @@ func (c *Connection) HandleConnect(now time.Duration) {
 	if c.connectTime != nil {
 		*c.connectTime = now - c.dialedAt
 	}
+	c.isConnected = true
+	c.closeRival()
 }
 
 // HandleHandshake reports that TLS is established, and which version of HTTP the relay has selected.
