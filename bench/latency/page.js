@@ -79,6 +79,7 @@ const startPlayer = (options) => (globalThis.player = new Player(video, { relays
 ({
   smooth: () => startPlayer({}),
   realtime: () => startPlayer({ mode: "realtime" }),
+  "smooth-hls": () => startPlayer({ Hls }),
   hls: () => startPlayer({ mode: "realtime", Hls }),
   // The settings of MediaMTX's own page.
   "peer-hls": () => {

@@ -255,6 +255,9 @@ export class LibraryPlayback {
     stepDown.recordMedia(body.byteLength, duration);
     const loadSeconds = (performance.now() - startedAt) / 1000;
     this.#parts.recordLoad(Boolean(part), duration, loadSeconds, this.#session.roundTripMs / 1000);
+    if (!part && !this.#session.isAtCdn && stepDown.recordLoad(loadSeconds, duration)) {
+      setTimeout(() => this.#controller.signal.aborted || this.#stepDown()); // after hls.js has taken the body
+    }
     return body;
   }
 

@@ -69,6 +69,11 @@ func (l *lagMonitor) recordPiece(duration, roundTrip time.Duration, receivedSize
 	return l.transferTime >= minTransferTime && projected > float64(maxProjectedLag+duration-l.lag)
 }
 
+// isPathFull reports whether a long path has so far carried the session more slowly than it plays.
+func (l *lagMonitor) isPathFull(roundTrip time.Duration) bool {
+	return roundTrip >= longRoundTrip && l.surplus < 0
+}
+
 func (l *lagMonitor) isMoveDue(now time.Duration) bool { return now >= l.nextMoveAt }
 
 // recordMove returns the number of recent moves before this one.

@@ -127,6 +127,9 @@ func (p *Player) measureLoad(media download, kind requestKind, duration time.Dur
 	} else {
 		path.partPolicy.RecordSegment(loadTime.Seconds(), path.roundTrip.Seconds())
 	}
+	if kind != kindPart && path.stepDown != nil && path.stepDown.RecordLoad(loadTime.Seconds(), duration.Seconds()) {
+		path.partPolicy.GiveUp()
+	}
 }
 
 // selectLevel selects the highest level that is not above maxBandwidth, or else the lowest.

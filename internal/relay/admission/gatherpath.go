@@ -12,6 +12,8 @@ import (
 const (
 	// minCostlyRoundTrip is the round trip from which a redirect delays the first picture noticeably.
 	minCostlyRoundTrip = 10 * time.Millisecond
+	// From minDistantRoundTrip on, a redirect takes about a quarter of a second or more.
+	minDistantRoundTrip = 45 * time.Millisecond
 	// Copies may take maxCopyShare of the central relays' links.
 	maxCopyShare = 0.5
 	// gatherHoldTime follows a shortage. Gathering itself ends that, and would otherwise be switched on and off.
@@ -44,4 +46,11 @@ func (c *Controller) prefersOwnCopy(n *newcomer) bool {
 	isHintFresh := c.tickedAt.Sub(c.hintedAt) < staleLoadsAge
 	hasSpareCopies := isHintFresh && c.copySupply.isMeasured && c.tickedAt.After(c.copySupply.shortUntil)
 	return n.RoundTrip >= minCostlyRoundTrip && hasSpareCopies
+}
+
+// sparesRedirect reports whether n may take what is held for offline viewers, and needs only its own rate to be free.
+// Both rules matter only where newcomers wait. Elsewhere they would just send n to another relay.
+func (c *Controller) sparesRedirect(n *newcomer) bool {
+	hasQueue := n.Waited > 0 || c.queue.total.rate > 0 || c.cluster.queuedRatePerRelay > 0
+	return n.RoundTrip >= minDistantRoundTrip && n.rendition == 0 && !hasQueue && !c.ledger.IsLate()
 }

@@ -129,6 +129,9 @@ func (c *Controller) hasCapacityForNewcomer(n *newcomer, revocableRate float64) 
 		}
 	}
 	free := c.getFree(n.priority) + revocableRate
+	if c.sparesRedirect(n) {
+		free, requiredRate = free+c.ledger.SumHolds(ledger.HoldOfflineViewers), min(requiredRate, cost.Rate)
+	}
 	if free <= 0 || free < requiredRate {
 		return false
 	}

@@ -129,8 +129,10 @@ func (c *cursor) selectNext(window live.Window, now time.Time) step {
 }
 
 // isOverloaded reports whether the viewer's connection has lately been too slow for its rendition, and still is behind.
-func (c *cursor) isOverloaded() bool {
-	return c.hasBacklog && c.afterSlowGap != 0 && c.sequence < c.afterSlowGap+repeatedSkipDistance
+func (c *cursor) isOverloaded() bool { return c.hasBacklog && c.hasRecentSlowGap() }
+
+func (c *cursor) hasRecentSlowGap() bool {
+	return c.afterSlowGap != 0 && c.sequence < c.afterSlowGap+repeatedSkipDistance
 }
 
 // shouldSkip reports whether a later keyframe should replace a segment that ended age ago.

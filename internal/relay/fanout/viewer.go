@@ -83,7 +83,7 @@ func (v *Viewer) GetRendition() int { return int(v.group.rendition) }
 func (v *Viewer) MeasurePath() delivery.Path { return v.exchange.MeasurePath() }
 
 // IsPathFull reports whether v's long path has lately been too slow for its rendition.
-func (v *Viewer) IsPathFull() bool { return v.exchange.IsPathLong() && v.cursor.isOverloaded() }
+func (v *Viewer) IsPathFull() bool { return v.exchange.IsPathLong() && v.cursor.hasRecentSlowGap() }
 
 // SendRecord queues a control record, to be written between two media records.
 func (v *Viewer) SendRecord(record wire.Message) {

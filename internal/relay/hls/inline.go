@@ -40,7 +40,8 @@ type inlineJoin struct {
 // mayInline reports whether j's player continues on j's connection, if this relay holds its playlists.
 func (s *Server) mayInline(j *join) bool {
 	isRequested := j.query.Get("inline") == "1" && j.claim.canFailOver
-	return isRequested && j.exchange.IsMultiplexed() && j.path.MinRoundTrip >= s.minInlineRoundTrip
+	isWorthwhile := int64(j.path.MinRoundTrip) >= s.minInlineRoundTrip.Load()
+	return isRequested && isWorthwhile && j.exchange.IsMultiplexed()
 }
 
 // sendInline answers j with m, whose first pathway is this relay's, and with the start of its variant.
