@@ -81,6 +81,8 @@ export class LibraryPlayback {
   #origins = new Map();
   /** @type {Promise<number[]>} of the latest initialization segment, which hls.js may load along with its media */
   #timescales = Promise.resolve([]);
+  /** NaN unless the element has yet to seek there. */
+  #startPosition = NaN;
   #isPositioning = false;
   #hasStarted = false;
 
@@ -111,6 +113,7 @@ export class LibraryPlayback {
     hls.on(library.Events.MANIFEST_PARSED, () => this.#position(() => this.#prepareStart()));
     hls.on(library.Events.ERROR, (_, { fatal }) => fatal && this.#finish("failed"));
     hls.on(library.Events.FRAG_BUFFERED, (_, { frag, part }) => this.#handleAppend(frag, part));
+    hls.on(library.Events.BUFFER_APPENDED, () => this.#seekToStart());
     hls.on(library.Events.BUFFER_CREATED, (_, { tracks }) => {
       Object.values(tracks).forEach(({ buffer }) => this.#overlap.attachBuffer(buffer));
     });
@@ -343,7 +346,20 @@ export class LibraryPlayback {
 
   async #prepareStart() {
     const { segments } = await this.#waitForKeyframe(() => 0);
-    return findStartPosition(segments, START_DELAYS[this.#session.isAtCdn ? "cdn" : this.#context.settings.mode]);
+    const delay = START_DELAYS[this.#session.isAtCdn ? "cdn" : this.#context.settings.mode];
+    this.#startPosition = findStartPosition(segments, delay);
+    return this.#startPosition;
+  }
+
+  /** Shows the first part. hls.js would seek to it only once its whole segment is buffered. */
+  #seekToStart() {
+    const { video } = this.#context;
+    const { buffered } = video;
+    if (video.currentTime === 0 && buffered.length > 0 && buffered.end(0) > this.#startPosition) {
+      const isNearKeyframe = this.#startPosition - buffered.start(0) < PART_MARGIN_SECONDS;
+      video.currentTime = isNearKeyframe ? buffered.start(0) : this.#startPosition;
+      this.#startPosition = NaN;
+    }
   }
 
   /**

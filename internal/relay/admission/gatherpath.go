@@ -16,26 +16,29 @@ const (
 	minDistantRoundTrip = 45 * time.Millisecond
 	// Copies may take maxCopyShare of the central relays' links.
 	maxCopyShare = 0.5
+	// Copies below idleCopyShare of those links are taken not to fill a site's link that has no measurement.
+	idleCopyShare = 0.02
 	// gatherHoldTime follows a shortage. Gathering itself ends that, and would otherwise be switched on and off.
 	gatherHoldTime = 5 * time.Minute
 )
 
 // copySupply is what the hints show of the site's capacity for further copies.
 type copySupply struct {
-	isMeasured bool
+	isKnown bool
 	// shortUntil is gatherHoldTime after the latest sign of a shortage.
 	shortUntil time.Time
 }
 
 func (c *Controller) observeCopySupply(loads *topology.Loads) {
 	hint := &loads.SiteLink
-	c.copySupply.isMeasured = hint.IsMeasured
 	centralRate := 0.0
 	for _, p := range c.cluster.peers {
 		if p.Tier == topology.TierCentral {
 			centralRate += p.EgressRate
 		}
 	}
+	// The measurement needs two subscribers at one central relay, which a cluster with few copies lacks.
+	c.copySupply.isKnown = hint.IsMeasured || float64(hint.CopyRate) < idleCopyShare*centralRate
 	if sitelink.IsQueueing(&hint.SiteLinkUse) || float64(hint.CopyRate) > maxCopyShare*centralRate {
 		c.copySupply.shortUntil = loads.ReceivedAt.Add(gatherHoldTime)
 	}
@@ -44,7 +47,7 @@ func (c *Controller) observeCopySupply(loads *topology.Loads) {
 // prefersOwnCopy reports whether a copy for n is cheaper than its redirect.
 func (c *Controller) prefersOwnCopy(n *newcomer) bool {
 	isHintFresh := c.tickedAt.Sub(c.hintedAt) < staleLoadsAge
-	hasSpareCopies := isHintFresh && c.copySupply.isMeasured && c.tickedAt.After(c.copySupply.shortUntil)
+	hasSpareCopies := isHintFresh && c.copySupply.isKnown && c.tickedAt.After(c.copySupply.shortUntil)
 	return n.RoundTrip >= minCostlyRoundTrip && hasSpareCopies
 }
 

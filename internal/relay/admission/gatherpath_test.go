@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -13,6 +14,11 @@ func TestDistantViewerIsGatheredOnlyWhileCopiesMayBeScarce(t *testing.T) {
 	if c.joinSmallStream(t, "edge-0") == "edge-0" {
 		entry = c.relays["edge-1"]
 	}
+	c.view.Nodes["central"] = &topology.Node{
+		ID: "central", Role: topology.RoleRelay, Tier: topology.TierCentral, EgressRate: testRate,
+		Alive: true, State: topology.StateActive,
+	}
+	entry.SetView(c.view)
 	const distant = 70 * time.Millisecond
 	quiet := topology.SiteLinkUse{IsMeasured: true}
 	for index, step := range []struct {
@@ -20,7 +26,8 @@ func TestDistantViewerIsGatheredOnlyWhileCopiesMayBeScarce(t *testing.T) {
 		use                topology.SiteLinkUse
 		expected           Action
 	}{
-		{time.Second, distant, topology.SiteLinkUse{}, Redirect},
+		{time.Second, distant, topology.SiteLinkUse{CopyRate: testRate / 10}, Redirect},
+		{time.Second, distant, topology.SiteLinkUse{}, Subscribe},
 		{time.Second, distant, quiet, Subscribe},
 		{time.Second, time.Millisecond, quiet, Redirect},
 		{time.Second, distant, topology.SiteLinkUse{IsMeasured: true, QueueShare: 0.5}, Redirect},
@@ -34,5 +41,24 @@ func TestDistantViewerIsGatheredOnlyWhileCopiesMayBeScarce(t *testing.T) {
 		if action := entry.AdmitViewer(c.now, &request).Action; action != step.expected {
 			t.Errorf("at step %d, the action is %v, expected %v", index, action, step.expected)
 		}
+	}
+}
+
+func TestDistantNewcomerTakesWhatIsHeldForOfflineViewersUnlessOthersWait(t *testing.T) {
+	c := newTestCluster(1, 1)
+	relay := c.relays["edge-0"]
+	c.tick()
+	relay.HoldForResume(&ledger.Entry{Cost: ledger.Cost{Rate: testRate}})
+	const distant, near = minDistantRoundTrip, time.Millisecond
+	for index, step := range []struct {
+		roundTrip time.Duration
+		expected  Action
+	}{{distant, Admit}, {near, Queue}, {distant, Queue}} {
+		request := ViewerRequest{Client: Client{Stream: "star", Pinned: true}, RoundTrip: step.roundTrip}
+		request.Cost.Kind, request.Rates = ledger.KindViewer, []float64{0.001 * testRate}
+		if action := relay.AdmitViewer(c.now, &request).Action; action != step.expected {
+			t.Errorf("at step %d, the action is %v, expected %v", index, action, step.expected)
+		}
+		c.tick()
 	}
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
 	"github.com/vokalo-live/vokalo/internal/segment"
-	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 // joinInline returns the names and the bodies of what a join with query is answered with.
@@ -84,8 +83,7 @@ func TestJoinWithoutHTTP2GetsOnlyAPlaylist(t *testing.T) {
 func TestDistantSessionIsUpgradedOnlyOnceItRequestsAHigherVariant(t *testing.T) {
 	c := startCluster(t, "", "edge-0")
 	r := c.relays["edge-0"]
-	c.upgradedBefore = time.Now()
-	c.changeView(func(*topology.View) {})
+	c.allowUpgrades()
 	issuedAt := time.Now().Add(-time.Minute)
 	distant := claim{requested: 1, canFailOver: true, isDistant: true, issuedAt: issuedAt, clusterTime: issuedAt}
 	name := sessionName{ticket: distant.signTicket(c.keys, "shop"), holders: formatNodeHash(&r.Self)}
