@@ -11,7 +11,7 @@ const MAX_PROJECTED_LAG_MS = 2000;
 const MIN_MOVE_INTERVAL_MS = 4000;
 const MAX_MOVE_INTERVAL_MS = 240_000;
 const OWN_LINK_INTERVAL_MS = 30_000;
-/** On a long path, lag accumulates only once the session's records have arrived MIN_SURPLUS_MS faster than they play. */
+/** On a long path, lag accumulates only once the records have arrived MIN_SURPLUS_MS faster than they play. */
 export const LONG_ROUND_TRIP_MS = 45;
 const MIN_SURPLUS_MS = 1000;
 

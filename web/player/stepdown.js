@@ -132,7 +132,8 @@ export class StepDownPolicy {
    */
   recordLoad(loadSeconds, duration) {
     const playlistSeconds = this.#requestShare / REQUEST_ROUND_TRIP_COUNT;
-    this.#drift = Math.max(this.#drift + Math.min(playlistSeconds + loadSeconds - duration, MAX_LOAD_EXCESS_SECONDS), 0);
+    const excessSeconds = Math.min(playlistSeconds + loadSeconds - duration, MAX_LOAD_EXCESS_SECONDS);
+    this.#drift = Math.max(this.#drift + excessSeconds, 0);
     const isSlow = this.#drift > MAX_DEFICIT_SECONDS && this.#declaredBitrate > 0;
     if (isSlow) {
       this.lowerCeiling(Infinity);

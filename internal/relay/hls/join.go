@@ -259,7 +259,9 @@ func (s *Server) sendOverflow(j *join, directoryURL string) {
 }
 
 // buildMultivariant also returns the session's name in the first pathway, or zero unless that is this relay's.
-func (s *Server) buildMultivariant(j *join, ticket string, renditions []segment.Rendition) (*multivariant, sessionName) {
+func (s *Server) buildMultivariant(
+	j *join, ticket string, renditions []segment.Rendition,
+) (*multivariant, sessionName) {
 	holders := s.getRelayIndex().chooseHolders(&s.Self, j.claim, j.query.Get("via"))
 	name := sessionName{ticket: ticket, holders: formatHolders(holders), segmentRelay: formatNodeHash(&s.Self)}
 	m := &multivariant{renditions: renditions[:j.claim.requested+1], startBitrate: j.getStartBitrate()}
