@@ -257,7 +257,7 @@ func (c *Core) checkStatus(join *Join, status *wire.Status) Outcome {
 		return refuseAsEnded(request, status.LastSequence)
 	}
 	join.selectBroadcast(status)
-	query.Requested = resolveRendition(&join.broadcast, request.Rendition)
+	query.Requested = ResolveRendition(&join.broadcast, request.Rendition)
 	if join.Price != nil {
 		query.Cost, query.Rates = join.Price(join.broadcast.Renditions)
 		return Outcome{}
@@ -292,9 +292,9 @@ func (j *Join) selectBroadcast(status *wire.Status) {
 	}
 }
 
-// resolveRendition returns the index of the rendition called name, or of the highest: a broadcaster may add that one
+// ResolveRendition returns the index of the rendition called name, or of the highest: a broadcaster may add that one
 // later.
-func resolveRendition(broadcast *segment.Broadcast, name string) int {
+func ResolveRendition(broadcast *segment.Broadcast, name string) int {
 	if index := broadcast.FindRendition(name); index >= 0 {
 		return index
 	}

@@ -75,7 +75,7 @@ func (c *Core) OpenSession(request *wire.WatchRequest, acceptance *Acceptance) (
 		stream: strings.Clone(request.Stream), requestedName: strings.Clone(request.Rendition),
 		broadcast: acceptance.Broadcast, rendition: acceptance.Rendition, requested: acceptance.Requested,
 		entry: acceptance.Entry, fallbacks: acceptance.Fallbacks,
-		preferred: resolveRendition(&acceptance.Broadcast, request.Rendition), pathLimit: acceptance.pathLimit,
+		preferred: ResolveRendition(&acceptance.Broadcast, request.Rendition), pathLimit: acceptance.pathLimit,
 		acceptsLower: request.AcceptLower, hasParts: request.Parts,
 		startedAt: c.now(), isResumed: acceptance.Resumed,
 	}
@@ -175,7 +175,7 @@ func (s *Session) HandleBroadcast(_ *fanout.Viewer, broadcast *segment.Broadcast
 	if broadcast.Epoch <= s.broadcast.Epoch {
 		return
 	}
-	previous, preferred := s.rendition, resolveRendition(broadcast, s.requestedName)
+	previous, preferred := s.rendition, ResolveRendition(broadcast, s.requestedName)
 	highest := min(broadcast.FindSuccessor(s.broadcast.Renditions[previous]), preferred)
 	requested := s.pathLimit.findCeiling(broadcast.Renditions, preferred, highest)
 	lowest := highest

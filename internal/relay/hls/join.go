@@ -180,10 +180,15 @@ func (s *Server) answerJoin(j *join, outcome edge.Outcome) {
 func (s *Server) acceptJoin(j *join, acceptance *edge.Acceptance) {
 	j.claim.id, j.claim.epoch = acceptance.SessionID>>claimIDShift, uint16(acceptance.Broadcast.Epoch)
 	j.claim.granted, j.claim.requested = acceptance.Rendition, max(acceptance.Requested, acceptance.Rendition)
+	// A stock player reads its variants once, so they include the renditions that the broadcaster omits for now.
+	whole := acceptance.Broadcast.IncludeOmitted()
+	if acceptance.Broadcast.FindRendition(j.Rendition) < 0 {
+		j.claim.requested = edge.ResolveRendition(whole, j.Rendition)
+	}
 	if !j.claim.canFailOver {
 		j.claim.requested = j.claim.granted
 	}
-	j.claim.requestedHash = playlist.NewLadder(acceptance.Broadcast.Renditions)[j.claim.requested]
+	j.claim.requestedHash = playlist.NewLadder(whole.Renditions)[j.claim.requested]
 	s.mutex.RLock()
 	isReserved := !s.flood.isAtLimit(j.identity)
 	s.mutex.RUnlock()
@@ -196,11 +201,11 @@ func (s *Server) acceptJoin(j *join, acceptance *edge.Acceptance) {
 		s.removeSession(previous)
 	}
 	added := s.addSession(j.Stream, ticket, j.claim, acceptance.Entry, now)
-	startVariant := j.chooseStartVariant(acceptance.Broadcast.Renditions)
+	startVariant := j.chooseStartVariant(whole.Renditions)
 	added.feed.startStore(min(j.claim.granted, startVariant), s.chooseNewcomerCursor(), now)
 	s.adoptAcceptance(added, acceptance, j.identity, now)
 	s.mutex.Unlock()
-	m, ownName := s.buildMultivariant(j, ticket, acceptance.Broadcast.Renditions)
+	m, ownName := s.buildMultivariant(j, ticket, whole.Renditions)
 	if isReserved && ownName.ticket != "" && s.mayInline(j) {
 		s.sendInline(j, added, m, ownName, startVariant)
 	} else {

@@ -93,8 +93,16 @@ func (s *Server) mayUpgrade(current *session, ceiling int) bool {
 	if ceiling >= current.limitToDemand(s.getUpgradeCeiling(current.claim)) || s.isRequestedUnavailable(current) {
 		return false
 	}
+	if current.getCost(ceiling) >= current.getCost(current.claim.requested) && current.hasOmittedRenditions() {
+		return false // it would later rise without a check of the capacity
+	}
 	viewers := s.Admission.GetTotal(ledger.KindViewer, ledger.KindHLS, ledger.KindPlaylist)
 	return current.isLowered || viewers.LoweredCount == 0
+}
+
+func (s *session) hasOmittedRenditions() bool {
+	broadcast := s.feed.getBroadcast()
+	return broadcast != nil && len(broadcast.Omitted) > 0
 }
 
 // takeOverPlaylists is called, without Server.mutex, when a player begins to take its playlists from this relay. What the
