@@ -1,0 +1,39 @@
+# The archive in object storage
+
+**Problem.** At the target each hall writes 75 TB an hour, and nothing moved it. [Archive](../docs/archive.md) describes the result.
+
+## Where a hall remembers what it has freed
+
+The options were compared by reasoning. Only the chosen one was built.
+
+| Option | Verdict |
+| --- | --- |
+| Upload whole log files behind `store.FileSystem` | The fewest requests. But each hall has other files, so everything is stored twice, and deleting one seller's hour rewrites every object of that hour |
+| A state "archived" in the log's index, as first planned | The index stops being derived data. Descriptions, timelines and outlines still need a home once their files are freed, and repair needs a second kind of record |
+| Stubs appended to the same log | Retention frees whole files in order, so every stub is copied forward each hour: 720 times in 30 days |
+| Punch holes in the log files | Leaves a block of 4 KiB for each segment, 0.6 TB an hour at the target |
+| No local state: list the bucket for each request | Nothing to repair. But every listing, date search and clip then waits for the storage, also for a show that is on air |
+| **A second store as the catalog, filled only from the bucket** | Crash safety, retention, kept clips, erasure and scrubbing are those of `store.Store`. The log expires as it always has, so repair is unchanged |
+
+One function, `importObject`, writes the catalog. A hall's own upload, its peer's, an interrupted one, a damaged catalog and two lost disks all go through it.
+The price is a listing and a read of the table after each upload: six requests for an object of 33 MB, in both halls together.
+
+## Decisions
+
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| An object | One for each rendition: three times the requests, and a segment is no longer stored whole or not at all | Up to 64 whole records. One rendition is a range of it |
+| The confirmation | `x-amz-checksum-crc32c` is nearly free, but only the uploader hears it, and a server that lacks it ignores it | The MD5 is in the name, and a listing's ETag confirms it to either hall. It costs 1.9 ns a byte, half of an upload's CPU |
+| Who uploads | A lease: the directory would be on the path. One hall: half the rate | A hash of the epoch, and the other hall later. If both do, the content is the same |
+| The age for retention | The log file's time: one hall's wrong clock would expire the only copy | The storage's time of the upload, against the cluster's clock |
+| When a hall may remove an expired object | Once it has heard the directory since its start, as for the log. There the peer repairs a mistake; here nobody can | Only if it had expired at a reply of the directory whose orders this hall has applied |
+| Expiry in listings | By the catalog's files: a rebuilt catalog would list removed objects for a whole retention | The upload's time is in the stub's digest, so the index decides |
+
+**A wrong guess.** A hall with a new disk first refused every listing until it had swept the bucket. A new cluster with a wrong bucket name then had no replay at all, which `hls/archive-keeps-urls.py` found in its first run.
+A cluster that has granted no epoch now skips that wait.
+
+## Not solved
+
+- Keeping a show whose first objects retention has just removed lists their segments at a hall whose catalog was rebuilt within the retention. They answer 404.
+- A hall that returns after more than the retention uploads its old log again, which then lasts for another retention.
+- A sweep reads the whole listing: 43,000 pages for a full shard with 30 days. That was not measured at such a size.
