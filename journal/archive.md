@@ -32,6 +32,9 @@ The price is a listing and a read of the table after each upload: six requests f
 **A wrong guess.** A hall with a new disk first refused every listing until it had swept the bucket. A new cluster with a wrong bucket name then had no replay at all, which `hls/archive-keeps-urls.py` found in its first run.
 A cluster that has granted no epoch now skips that wait.
 
+**A missed case.** The audit's scenario `archive` found backfills that were never acknowledged. A hall had missed their segments, and its peer had freed them before repair. The hall called them repairable for ever.
+It now answers a gateway's query from the catalog too. Holding the peer's log until repair would fill its disk in a long outage, and would not cover a replaced disk.
+
 ## Not solved
 
 - Keeping a show whose first objects retention has just removed lists their segments at a hall whose catalog was rebuilt within the retention. They answer 404.

@@ -46,7 +46,8 @@ type archiveRound struct {
 // and with an archive. The storage keeps its data in storageParent.
 func (b *benchmark) reportArchive(linkMbps float64, storageParent string) error {
 	rate := archiveLoad * admittedShare * linkMbps * 1e6 / 8
-	fmt.Printf("%.0f MB/s into each hall: %.1f times what a link of %.0f Mbit/s admits\n", rate/1e6, archiveLoad, linkMbps)
+	fmt.Printf("%.0f MB/s into each hall: %.1f times what a link of %.0f Mbit/s admits\n",
+		rate/1e6, archiveLoad, linkMbps)
 	var plainP99s, archivedP99s []float64
 	var failures []error
 	for range roundCount {
@@ -71,9 +72,9 @@ func (b *benchmark) reportArchive(linkMbps float64, storageParent string) error 
 		if err = errors.Join(err, os.RemoveAll(directory)); err != nil {
 			return err
 		}
-		fmt.Printf("ack p50/p99 %d/%d ms alone, %d/%d ms with the archive, which took %.0f MB/s and ended %.1f s behind\n",
-			plain.p50.Milliseconds(), plain.p99.Milliseconds(), archived.p50.Milliseconds(), archived.p99.Milliseconds(),
-			archived.uploadRate/1e6, archived.lag.Seconds())
+		fmt.Printf("ack p50/p99 %d/%d ms alone, ", plain.p50.Milliseconds(), plain.p99.Milliseconds())
+		fmt.Printf("%d/%d ms with the archive, which took %.0f MB/s and ended %.1f s behind\n",
+			archived.p50.Milliseconds(), archived.p99.Milliseconds(), archived.uploadRate/1e6, archived.lag.Seconds())
 		plainP99s, archivedP99s = append(plainP99s, plain.p99.Seconds()), append(archivedP99s, archived.p99.Seconds())
 		if archived.lag > localRetention+maxLagGrowth {
 			failures = append(failures, fmt.Errorf("the archive fell %v behind", archived.lag))
@@ -91,6 +92,7 @@ func (b *benchmark) runArchiveRound(rate float64, settings *config.Archive) (rou
 	path := filepath.Join(b.directory, "shard")
 	defer os.RemoveAll(path)
 	shard := origintest.NewShard(b.keys)
+	ingressRate := rate / admittedShare // so that it carries the load; the egress is the shard's real link
 	var halls []*origintest.Hall
 	var registries []*prometheus.Registry
 	for _, name := range topology.Halls {
@@ -103,13 +105,15 @@ func (b *benchmark) runArchiveRound(rate float64, settings *config.Archive) (rou
 		defer catalogDisk.Close()
 		registries = append(registries, prometheus.NewRegistry())
 		options := origin.Options{
-			Node:       topology.Node{IngressRate: rate / admittedShare, EgressRate: rate / admittedShare / archiveLoad},
+			Node:       topology.Node{IngressRate: ingressRate, EgressRate: ingressRate / archiveLoad},
 			FileSystem: disk, Registerer: registries[len(registries)-1],
 		}
 		if settings == nil {
 			options.Store.RetainFor = localRetention
 		} else {
-			options.Archive = &origin.ArchiveOptions{Settings: *settings, FileSystem: catalogDisk, GetAnswerTime: time.Now}
+			options.Archive = &origin.ArchiveOptions{
+				Settings: *settings, FileSystem: catalogDisk, GetAnswerTime: time.Now,
+			}
 			options.Archive.Settings.LocalRetention = localRetention
 		}
 		hall, err := shard.StartHall(name, options)
@@ -139,7 +143,8 @@ func (b *benchmark) runArchiveRound(rate float64, settings *config.Archive) (rou
 	for index, uploaded := range readMetrics(registries, uploadedName) {
 		round.uploadRate += (uploaded - uploadedBefore[index]) / time.Since(start).Seconds()
 	}
-	round.lag = time.Duration(slices.Max(readMetrics(registries, "vokalo_origin_archive_lag_seconds")) * float64(time.Second))
+	lagSeconds := slices.Max(readMetrics(registries, "vokalo_origin_archive_lag_seconds"))
+	round.lag = time.Duration(lagSeconds * float64(time.Second))
 	latencies := slices.Sorted(slices.Values(slices.Concat(latenciesByHall...)))
 	round.p50, round.p99 = latencies[len(latencies)/2], latencies[len(latencies)*99/100]
 	return round, nil

@@ -45,10 +45,12 @@ type benchmark struct {
 
 func main() {
 	parent := flag.String("directory", os.TempDir(), "a directory on the disk under test; needs 20 GB")
-	parts := flag.String("parts", "ingest,latency,restart", "the measurements to run, also archive; latency needs ingest or -rate")
+	parts := flag.String("parts", "ingest,latency,restart",
+		"the measurements to run, also archive; latency needs ingest or -rate")
 	b := &benchmark{}
 	flag.Float64Var(&b.linkMbps, "link-mbps", 2500, "for archive: the shard's link")
-	flag.StringVar(&b.storageParent, "storage-directory", "/dev/shm", "for archive: a directory of SeaweedFS, off the disk under test")
+	flag.StringVar(&b.storageParent, "storage-directory", "/dev/shm",
+		"for archive: a directory of SeaweedFS, off the disk under test")
 	rate := flag.Float64("rate", 0, "ingest rate in MB/s that the latency load is a share of, in place of the measured one")
 	profile := flag.String("cpuprofile", "", "write a CPU profile to this file")
 	serve := flag.String("serve", "", "internal: run the origin of the restart measurement in this directory")

@@ -68,6 +68,14 @@ func (o *Origin) openArchive(options Options, lastArchivedFile *atomic.Uint32) (
 	return err
 }
 
+// getArchiveLister returns ingest.Options.ListWithArchived.
+func (o *Origin) getArchiveLister() func(store.Range, int) ([]store.Entry, error) {
+	if o.archive == nil {
+		return nil
+	}
+	return o.archive.GetView().ListStored
+}
+
 func (o *Origin) requestArchiveSweep() {
 	if o.archive != nil {
 		o.archive.RequestSweep()

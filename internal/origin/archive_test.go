@@ -18,6 +18,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/origin/store/storetest"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/topology"
+	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
 var errStorage = errors.New("the storage is down")
@@ -126,8 +127,9 @@ func TestFreedSegmentsReplayFromTheArchive(t *testing.T) {
 	first, last := segment.NewSequence(1, 0), segment.NewSequence(1, 149)
 	for _, hall := range []*archivedHall{s.a, s.b} {
 		hall.waitForAnswers(expected...)
-		requireNoError(t, hall.dialHistory().ReadSegments(t.Context(), "shop", last, last, 1<<1, func(r history.Result) error {
-			if len(r.Set) != 2 || len(r.Set[0].Payload) > 0 || !bytes.Equal(r.Set[1].Payload, makeSet("shop", 1, 149)[1].Payload) {
+		client, payload := hall.dialHistory(), makeSet("shop", 1, 149)[1].Payload
+		requireNoError(t, client.ReadSegments(t.Context(), "shop", last, last, 1<<1, func(r history.Result) error {
+			if len(r.Set) != 2 || len(r.Set[0].Payload) > 0 || !bytes.Equal(r.Set[1].Payload, payload) {
 				t.Errorf("one rendition of hall %s is %v with other payloads than expected", hall.name, r.Availability)
 			}
 			return nil
@@ -139,7 +141,8 @@ func TestFreedSegmentsReplayFromTheArchive(t *testing.T) {
 	listing, err := client.ListBroadcasts(t.Context(), "shop", 0)
 	if err != nil || len(listing.Broadcasts) != 1 || listing.Broadcasts[0].SegmentCount != 148 ||
 		len(listing.Broadcasts[0].Broadcast.Renditions) != 2 {
-		t.Errorf("without the storage the listing is %+v and %v, expected 148 segments and the description", listing, err)
+		t.Errorf("without the storage the listing is %+v and %v, expected 148 segments and the description",
+			listing, err)
 	}
 	found, err := client.FindDate(t.Context(), "shop", first, last, makeSet("shop", 1, 70)[0].CaptureTime)
 	if err != nil || found.Sequence.Index() != 70 {
@@ -201,9 +204,35 @@ func TestEitherHallRepeatsAnInterruptedUpload(t *testing.T) {
 				slices.Reverse(halls)
 			}
 			halls[0].Stop()
-			waitUntil(t, "the other hall has freed its log", func() bool { return countPayloadCopies(halls[1].disk, 19) == 0 })
+			waitUntil(t, "the other hall has freed its log", func() bool {
+				return countPayloadCopies(halls[1].disk, 19) == 0
+			})
 			halls[1].requireSegments("shop", 1, 20)
 		})
+	}
+}
+
+func TestSegmentThatAHallMissedIsConfirmedFromTheArchive(t *testing.T) {
+	s := newArchivedShard(t, 0)
+	s.storeSegments("shop", 0, 2)
+	s.b.Stop()
+	storeInHalls("shop", 2, 6, s.a.testHall)
+	waitUntil(t, "hall a has freed its log", func() bool { return countPayloadCopies(s.a.disk, 5) == 0 })
+	s.b = s.startArchivedHall("b", s.b.disk, s.b.catalog)
+	s.b.waitForAnswers(repeatAnswer(history.Present, 6)...)
+	s.failOperation("read")
+	for _, hall := range []*archivedHall{s.a, s.b} {
+		broadcast := hall.dialIngest().open("shop", 1, wire.OpenAccepted, setResume)
+		broadcast.Send(wire.Query{ID: broadcast.id, First: 5, Count: 1})
+		for isStored := false; !isStored; {
+			select {
+			case message := <-broadcast.messages:
+				stored, _ := message.(wire.Stored)
+				isStored = stored.Index == 5 && stored.Digest == broadcast.makeReport(5).Digest
+			case <-time.After(testTimeout):
+				t.Fatalf("hall %s does not report the segment as stored", hall.name)
+			}
+		}
 	}
 }
 
@@ -306,7 +335,8 @@ func TestRetentionInTheArchiveSparesAClip(t *testing.T) {
 	s := newArchivedShard(t, time.Second)
 	s.isDirectorySilent.Store(true)
 	clip := segment.Span{First: segment.NewSequence(1, 65), Last: segment.NewSequence(1, 66)}
-	s.setOrders(2, topology.Deletion{Orders: &topology.RecordingOrders{Clips: []topology.Recording{{Show: 1, Span: clip}}}})
+	clips := []topology.Recording{{Show: 1, Span: clip}}
+	s.setOrders(2, topology.Deletion{Orders: &topology.RecordingOrders{Clips: clips}})
 	s.storeSegments("shop", 0, 130)
 	s.waitUntilFreed(129)
 	expected := repeatAnswer(history.Gone, 130)
@@ -325,7 +355,9 @@ func TestRetentionInTheArchiveSparesAClip(t *testing.T) {
 		t.Fatal("a hall that may lack orders has removed an object")
 	}
 	s.isDirectorySilent.Store(false)
-	waitUntil(t, "the expired objects are removed", func() bool { return s.countArchivedCopies(0)+s.countArchivedCopies(129) == 0 })
+	waitUntil(t, "the expired objects are removed", func() bool {
+		return s.countArchivedCopies(0)+s.countArchivedCopies(129) == 0
+	})
 	s.a.Stop()
 	s.a = s.startNewHall("a")
 	s.a.waitForAnswers(expected...)

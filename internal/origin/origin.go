@@ -139,14 +139,15 @@ func Open(options Options) (*Origin, error) {
 	o.hall = ingest.New(ingest.Options{
 		Node: o.node, Keys: o.keys, Store: newAsynchronousStore(opened, o.outlines), LiveTable: o.liveTable,
 		Now: time.Now, Logger: o.logger, Registerer: options.Registerer,
-		GetView:         func() *topology.View { return o.directory.GetView() },
-		GetEndedEpoch:   o.checkpoints.GetEndedEpoch,
-		GetBannedEpoch:  o.checkpoints.GetBannedEpoch,
-		IsDeleted:       opened.IsDeleted,
-		IsPeerReachable: func() bool { return o.repairer.IsPeerReachable() },
-		HandleAttach:    func(rate float64) { o.budget.AddBroadcast(rate, time.Now()) },
-		HandleDurable:   options.Store.OnChange,
-		ReadPeerRecent:  o.recentReader.ReadRecent,
+		GetView:          func() *topology.View { return o.directory.GetView() },
+		GetEndedEpoch:    o.checkpoints.GetEndedEpoch,
+		GetBannedEpoch:   o.checkpoints.GetBannedEpoch,
+		IsDeleted:        opened.IsDeleted,
+		IsPeerReachable:  func() bool { return o.repairer.IsPeerReachable() },
+		HandleAttach:     func(rate float64) { o.budget.AddBroadcast(rate, time.Now()) },
+		HandleDurable:    options.Store.OnChange,
+		ReadPeerRecent:   o.recentReader.ReadRecent,
+		ListWithArchived: o.getArchiveLister(),
 	})
 	o.repairer = repair.New(repair.Options{
 		Store: opened, Budget: o.budget, Pacer: o.pacer, Damage: damage, OnRepaired: o.hall.ApplyRepairedRecord,

@@ -30,8 +30,8 @@ func (t *Tracker) MakeActivation(
 	activation := &state.Activation{Node: node, BootID: heartbeat.BootID, PreviousIncarnation: node.Incarnation}
 	if stored := heartbeat.Report.Checkpoint; stored != nil && role == topology.RoleOrigin {
 		if !stored.AppliesOrders && topology.HasOrders(replicated.Deletions) {
-			const format = "%w: origin %q runs an earlier release, which would ignore clips and kept or deleted shows; " +
-				"upgrade it"
+			const format = "%w: origin %q runs an earlier release, which would ignore clips and kept or " +
+				"deleted shows; upgrade it"
 			return state.Command{}, fmt.Errorf(format, state.ErrInvalid, node.ID)
 		}
 		activation.Checkpoint = stored.CheckpointID

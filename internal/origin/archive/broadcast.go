@@ -20,7 +20,8 @@ const anyFile = math.MaxUint32
 var errUnlisted = errors.New("the storage does not list its object")
 
 func (b broadcast) newRange(id store.StreamID, first, last uint32) store.Range {
-	return store.Range{Stream: id, First: history.NewKey(id, b.epoch, first).Sequence, Last: history.NewKey(id, b.epoch, last).Sequence}
+	start := history.NewKey(id, b.epoch, 0).Sequence
+	return store.Range{Stream: id, First: start + uint64(first), Last: start + uint64(last)}
 }
 
 func (b broadcast) getMetadataRange() store.Range {
@@ -207,7 +208,8 @@ func (a *Archive) readSmallRecords(b broadcast, segments []store.Entry) (records
 		if err != nil {
 			return nil, err
 		}
-		contextRanges = append(contextRanges, store.Range{Stream: id, First: max(floor, uint64(b.epoch)<<32), Last: last})
+		floor = max(floor, history.NewKey(id, b.epoch, 0).Sequence)
+		contextRanges = append(contextRanges, store.Range{Stream: id, First: floor, Last: last})
 	}
 	var entries []store.Entry
 	for _, keys := range contextRanges {

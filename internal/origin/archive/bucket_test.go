@@ -48,7 +48,8 @@ func checkContract(t *testing.T, bucket archive.Bucket) {
 		listed, err := listObjects(ctx, bucket, prefix)
 		isListed := len(listed) == 1 && listed[0].Name == name && listed[0].Size == int64(len(data))
 		if !isListed || listed[0].ETag != fmt.Sprintf("%x", md5.Sum(data)) || listed[0].ModifiedAt.IsZero() {
-			t.Errorf("the listing of %q is %+v and %v, expected the object with its size, MD5 and time", prefix, listed, err)
+			t.Errorf("the listing of %q is %+v and %v, expected the object with its size, MD5 and time",
+				prefix, listed, err)
 		}
 	}
 	if part, err := bucket.Read(ctx, name, 9_000_003, 4); string(part) != "3456" {
@@ -100,7 +101,8 @@ func TestSeaweedFSMeetsTheContract(t *testing.T) {
 				t.Errorf("the listing of %s succeeded", settings.Bucket)
 			}
 			if _, err := refused.Read(t.Context(), "object", 0, 1); err == nil || errors.Is(err, fs.ErrNotExist) {
-				t.Errorf("the read of %s gave %v, expected an error that does not pass for a lost object", settings.Bucket, err)
+				t.Errorf("the read of %s gave %v, expected an error that does not pass for a lost object",
+					settings.Bucket, err)
 			}
 		}
 	})

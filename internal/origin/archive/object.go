@@ -68,7 +68,8 @@ func parseName(name string) (id objectID, isValid bool) {
 	id.stream = stream
 	copy(id.checksum[:], checksum)
 	isInBlock := id.offset < blockSegmentCount && id.count <= blockSegmentCount-id.offset
-	isInEpoch := id.count == 0 || uint64(id.block)*blockSegmentCount+uint64(id.offset+id.count) <= store.FirstMetadataIndex
+	endIndex := uint64(id.block)*blockSegmentCount + uint64(id.offset+id.count)
+	isInEpoch := id.count == 0 || endIndex <= store.FirstMetadataIndex
 	isWellFormed := err == nil && segment.ValidateStreamName(stream) == nil && id.formatName() == name
 	return id, isWellFormed && isInBlock && isInEpoch && id.tableSize <= maxTableSize
 }
@@ -102,14 +103,17 @@ type location struct {
 // newStub returns what stands for source, the record of a segment.
 func newStub(source *store.Record, stored location) *store.Record {
 	encoded, _ := binary.Append(nil, binary.BigEndian, stored) // every field has a fixed size
-	return &store.Record{Stream: source.Stream, Sequence: source.Sequence, Header: source.Header, Parts: [][]byte{encoded}}
+	return &store.Record{
+		Stream: source.Stream, Sequence: source.Sequence, Header: source.Header, Parts: [][]byte{encoded},
+	}
 }
 
 func parseLocation(stub *store.Record) (stored location, err error) {
 	if len(stub.Parts) != 1 {
 		return stored, fmt.Errorf("%w: a stub has %d parts, expected 1", errCorrupt, len(stub.Parts))
 	}
-	if _, err := binary.Decode(stub.Parts[0], binary.BigEndian, &stored); err != nil || stored.Size > store.MaxRecordBytes {
+	_, err = binary.Decode(stub.Parts[0], binary.BigEndian, &stored)
+	if err != nil || stored.Size > store.MaxRecordBytes {
 		return stored, fmt.Errorf("%w: the location in a stub is malformed", errCorrupt)
 	}
 	return stored, nil

@@ -76,7 +76,8 @@ func (a *Archive) runPass(ctx context.Context, cursor uint32, isOwnOnly bool) (u
 	if lastFile == cursor {
 		return cursor, err
 	}
-	ranges, err := a.Log.ListFileRanges(cursor+1, lastFile, func() error { return a.waitForPacer(ctx, store.BlockSize) })
+	pace := func() error { return a.waitForPacer(ctx, store.BlockSize) }
+	ranges, err := a.Log.ListFileRanges(cursor+1, lastFile, pace)
 	if err == nil {
 		ranges, err = a.archiveRanges(ctx, ranges, lastFile, isOwnOnly)
 	}
@@ -177,7 +178,8 @@ func (a *Archive) confirmRange(keys store.Range, lastFile uint32) error {
 		// The peer cannot send metadata that it has freed, and every object has that of its epoch.
 		if !isMetadata(listed.Key.Sequence) || !errors.Is(readErr, store.ErrDamaged) {
 			const format = "record %v in log file %d is not archived: %w"
-			err = fmt.Errorf(format, segment.Sequence(listed.Key.Sequence), listed.GetFile(), cmp.Or(readErr, errUnlisted))
+			cause := cmp.Or(readErr, errUnlisted)
+			err = fmt.Errorf(format, segment.Sequence(listed.Key.Sequence), listed.GetFile(), cause)
 		}
 	}
 	return errors.Join(err, a.markLost(lostKeys))

@@ -53,6 +53,24 @@ func (v *View) List(keys store.Range, limit int) ([]store.Entry, error) {
 	return (&lister{archive: v.archive}).listInto(nil, keys, limit)
 }
 
+// ListStored is the log's List, in which an archived segment that the log lacks looks like one that it has freed:
+// store.Expired, with its digest. A hall thus confirms a segment that its peer had freed before repair could copy it.
+// It does not contact the storage.
+func (v *View) ListStored(keys store.Range, limit int) (stored []store.Entry, err error) {
+	entries, err := v.List(keys, limit)
+	for _, listed := range entries {
+		if listed.IsArchived {
+			header, _, err := v.ReadHeader(listed)
+			if err != nil {
+				continue
+			}
+			listed.State, listed.Digest = store.Expired, header.Digest
+		}
+		stored = append(stored, listed)
+	}
+	return stored, err
+}
+
 // lister reuses its memory for the pages of one range.
 type lister struct {
 	archive         *Archive
@@ -128,7 +146,8 @@ func (v *View) Read(listed store.Entry) (*store.Record, error) {
 		if !errors.Is(err, store.ErrExpired) && !errors.Is(err, store.ErrDamaged) {
 			return record, err
 		}
-		archived, _ := v.archive.listCatalog(nil, listed.Key.Range(), 1) // the log may have freed it since it was listed
+		// The log may have freed it since it was listed.
+		archived, _ := v.archive.listCatalog(nil, listed.Key.Range(), 1)
 		if len(archived) == 0 || archived[0].State == store.Expired {
 			return nil, err
 		}

@@ -55,7 +55,8 @@ type pacedClass struct {
 	refilledAt, activeAt time.Time
 }
 
-// Pacer keeps replay, repair and uploads within the CPU and disk time that live work leaves. It sets no limit before the first Update.
+// Pacer keeps replay, repair and uploads within the CPU and disk time that live work leaves. It sets no limit
+// before the first Update.
 type Pacer struct {
 	classes   [classCount]pacedClass
 	readSlots chan struct{}

@@ -11,7 +11,9 @@ func isPartial(listed store.Entry, renditions Renditions) bool {
 }
 
 // readRecord returns the record of listed with at least the selected parts, and the number of bytes that it read.
-func (s *session) readRecord(listed store.Entry, renditions Renditions) (record *store.Record, readSize int, err error) {
+func (s *session) readRecord(
+	listed store.Entry, renditions Renditions,
+) (record *store.Record, readSize int, err error) {
 	if !listed.IsArchived { // slow object storage must not delay the reads of the disk
 		s.Pacer.readSlots <- struct{}{}
 		defer func() { <-s.Pacer.readSlots }()

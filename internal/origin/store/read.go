@@ -89,7 +89,9 @@ func (s *Store) IterateEntries(keys Range) iter.Seq2[Entry, error] {
 }
 
 // IteratePages is Store.IterateEntries for any function like Store.ListInto.
-func IteratePages(list func(buffer []Entry, keys Range, limit int) ([]Entry, error), keys Range) iter.Seq2[Entry, error] {
+func IteratePages(
+	list func(buffer []Entry, keys Range, limit int) ([]Entry, error), keys Range,
+) iter.Seq2[Entry, error] {
 	const pageSize = 1024
 	return func(yield func(Entry, error) bool) {
 		var entries []Entry

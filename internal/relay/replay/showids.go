@@ -101,7 +101,8 @@ func (e *exchange) isSameShow(previous, next *history.BroadcastInfo) (isSame boo
 		return next.Show <= previous.Broadcast.Epoch, nil
 	}
 	last := segment.NewSequence(previous.Broadcast.Epoch, previous.LastIndex)
-	err = e.archive.readRange(e.Context(), selection{first: last, last: last}, false, func(header *segment.Segment) error {
+	r := selection{first: last, last: last}
+	err = e.archive.readRange(e.Context(), r, false, func(header *segment.Segment) error {
 		isSame = next.StartTime.Sub(header.CaptureTime.Add(header.Duration)) <= maxInterruption
 		return nil
 	})

@@ -36,7 +36,9 @@ type Server struct {
 // StartServer keeps the server's data and its log in directory. launcher, such as taskset and its arguments, precedes
 // the command. The caller must call Stop.
 func StartServer(directory string, launcher ...string) (*Server, error) {
-	s := &Server{Settings: config.Archive{Bucket: "recordings", AccessKeyID: "test-key", SecretAccessKey: "test-secret"}}
+	s := &Server{Settings: config.Archive{
+		Bucket: "recordings", AccessKeyID: "test-key", SecretAccessKey: "test-secret",
+	}}
 	arguments := append(launcher, Program, "server", "-s3", "-ip=127.0.0.1", "-dir="+directory, "-s3.port.iceberg=0",
 		"-master.telemetry=false", "-master.peers=none", "-master.volumeSizeLimitMB=4096", "-volume.max=100",
 		"-filer.localSocket="+filepath.Join(directory, "filer"), "-s3.localSocket="+filepath.Join(directory, "s3"))
@@ -92,7 +94,8 @@ func (s *Server) createBucket() (err error) {
 	defer cancel()
 	for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
 		s.Client.MakeBucket(ctx, s.Settings.Bucket, minio.MakeBucketOptions{}) // the upload shows whether it exists
-		_, err = s.Client.PutObject(ctx, s.Settings.Bucket, "probe", strings.NewReader("probe"), 5, minio.PutObjectOptions{})
+		body := strings.NewReader("probe")
+		_, err = s.Client.PutObject(ctx, s.Settings.Bucket, "probe", body, body.Size(), minio.PutObjectOptions{})
 		if err == nil {
 			return s.Client.RemoveObject(ctx, s.Settings.Bucket, "probe", minio.RemoveObjectOptions{})
 		}
