@@ -16,6 +16,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/directory/health"
 	"github.com/vokalo-live/vokalo/internal/directory/replica"
 	"github.com/vokalo-live/vokalo/internal/directory/state"
+	"github.com/vokalo-live/vokalo/internal/httpserver/routing"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/web/dashboard"
 )
@@ -28,7 +29,7 @@ const (
 
 // serveAdmin runs the admin listener until ctx ends.
 func (s *server) serveAdmin(ctx context.Context) error {
-	mux, routes := http.NewServeMux(), s.newLeaderAdminHandler()
+	mux, routes := routing.NewMux("admin", s.logger), s.newLeaderAdminHandler()
 	mux.Handle("GET /v1/replica", s.requireAdminToken(http.HandlerFunc(s.serveReplicaStatus)))
 	mux.Handle("/v1/", s.requireAdminToken(requireDefinedInput(routes, s.addRequestID(s.forwardToLeader(routes)))))
 	s.addExperienceRoutes(mux, func(local http.Handler) http.Handler {
@@ -84,7 +85,7 @@ func (s *server) forwardToPeer(findAddress func() string, local http.Handler) ht
 // newLeaderAdminHandler returns the endpoints that only the leader answers. Reads first confirm the leadership, so a
 // deposed leader never reports stale state.
 func (s *server) newLeaderAdminHandler() *http.ServeMux {
-	mux := http.NewServeMux()
+	mux := routing.NewMux("admin", s.logger)
 	for pattern, handle := range map[string]adminHandler{
 		"GET /v1/request-id":                   (*term).serveRequestID,
 		"GET /v1/status":                       (*term).serveStatus,
@@ -137,7 +138,7 @@ func (s *server) newLeaderAdminHandler() *http.ServeMux {
 			writeJSON(writer, http.StatusOK, reply)
 		})
 	}
-	return mux
+	return mux.ServeMux
 }
 
 // writeLeaderError adds the replicas' problems if err is due to the lack of a leader.

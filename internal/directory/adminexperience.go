@@ -12,6 +12,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/directory/state"
 	"github.com/vokalo-live/vokalo/internal/experience"
+	"github.com/vokalo-live/vokalo/internal/httpserver/routing"
 	"github.com/vokalo-live/vokalo/internal/segment"
 )
 
@@ -20,7 +21,7 @@ import (
 const defaultExperienceStreamCount = 20
 
 // addExperienceRoutes registers the admin API's endpoints, each behind wrap.
-func (s *server) addExperienceRoutes(mux *http.ServeMux, wrap func(http.Handler) http.Handler) {
+func (s *server) addExperienceRoutes(mux routing.Registrar, wrap func(http.Handler) http.Handler) {
 	mux.Handle("GET /v1/experience", wrap(http.HandlerFunc(s.serveExperience)))
 	mux.Handle("GET /v1/streams/{name}/experience", wrap(http.HandlerFunc(s.serveStreamExperience)))
 }

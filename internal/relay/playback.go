@@ -1,9 +1,8 @@
 package relay
 
 import (
-	"net/http"
-
 	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/httpserver/routing"
 	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/origin/history"
 	"github.com/vokalo-live/vokalo/internal/relay/delivery"
@@ -17,7 +16,7 @@ import (
 const maxReplayShare = 0.25
 
 // addPlaybackRoutes serves replay, pictures, discovery and HEAD requests.
-func (r *relay) addPlaybackRoutes(mux *http.ServeMux, keys *auth.Keys) {
+func (r *relay) addPlaybackRoutes(mux routing.Registrar, keys *auth.Keys) {
 	(&discovery.Server{Self: r.self, GetView: r.directory.GetView, CheckReadiness: r.checkReadiness}).AddRoutes(mux)
 	mux.HandleFunc("POST "+streamPathPrefix+"{stream}/"+reportsName, refuseReport)
 	addHeadRoutes(mux, r.Edge.CheckAccess)

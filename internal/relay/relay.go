@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
-	"net/http"
 	"sync/atomic"
 	"time"
 
@@ -22,6 +21,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/directory/agent"
 	"github.com/vokalo-live/vokalo/internal/experience"
 	"github.com/vokalo-live/vokalo/internal/httpserver"
+	"github.com/vokalo-live/vokalo/internal/httpserver/routing"
 	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/media/transcode"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
@@ -92,7 +92,7 @@ func Run(ctx context.Context, node config.Node, logger *slog.Logger, registerer 
 		return err
 	}
 	r.keys, r.certificate = keys, listeners.certificate
-	mux := http.NewServeMux()
+	mux := routing.NewMux("relay", logger)
 	mux.Handle(gateway.Pattern, r.gateway)
 	player.AddRoutes(mux)
 	r.startLadders(serving, node.Relay)

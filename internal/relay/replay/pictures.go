@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/httpserver/routing"
 	"github.com/vokalo-live/vokalo/internal/media/still"
 	"github.com/vokalo-live/vokalo/internal/origin/history"
 	"github.com/vokalo-live/vokalo/internal/relay/delivery"
@@ -61,7 +62,7 @@ func (s *Server) initializePictures(origins *originPool) {
 	}
 }
 
-func (s *Server) addPictureRoutes(mux *http.ServeMux) {
+func (s *Server) addPictureRoutes(mux routing.Registrar) {
 	for _, name := range []string{ThumbnailName, PreviewName} {
 		mux.HandleFunc("GET /v1/streams/{stream}/"+name, s.serveLivePicture)
 		for _, path := range []string{FormatListPath("{stream}"), FormatSharedPath("{stream}", "{token}")} {

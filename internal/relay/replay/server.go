@@ -14,6 +14,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/budget"
+	"github.com/vokalo-live/vokalo/internal/httpserver/routing"
 	"github.com/vokalo-live/vokalo/internal/origin/history"
 	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 	"github.com/vokalo-live/vokalo/internal/segment"
@@ -122,7 +123,7 @@ const FileCountHeader = "Vokalo-File-Count"
 const ShowHeader = "Vokalo-Show"
 
 // AddRoutes registers the replay endpoints.
-func (s *Server) AddRoutes(mux *http.ServeMux) {
+func (s *Server) AddRoutes(mux routing.Registrar) {
 	s.addPictureRoutes(mux)
 	mux.Handle("GET "+FormatListPath("{stream}"), s.newHandler(s.shortSlots, serveListing))
 	for _, path := range []string{FormatListPath("{stream}"), FormatSharedPath("{stream}", "{token}")} {
