@@ -120,6 +120,9 @@ bench-uplink: ## Measure the freezes of a WHIP and an SRT seller at 100 ms and 2
 bench-fleet: ## Check the directory's limits with 1,600 relays and 100,000 sellers; needs 16 idle cores
 	go test ./internal/directory -run '^$$' -bench Fleet -benchtime 1x -timeout 20m $(ARGS)
 
+bench-feed: build ## Measure the pictures of 200 video streams and the list of 4,000 shows; needs ffmpeg and eight idle cores
+	go run ./bench/feed $(ARGS)
+
 bench-origin: ## Measure acknowledged ingest beside the raw disk
 	go run ./bench/origin
 

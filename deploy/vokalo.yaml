@@ -74,9 +74,9 @@ relay:
   #whip_hosts: [203.0.113.7]
   # How long viewers wait for a stock encoder that has stopped cleanly, before its broadcast ends. Up to 25s. Default: 10s.
   #stop_window: 10s
-  # Adds lower renditions to hot and announced streams that have one; see docs/transcoding.md. Default: off.
+  # Adds lower renditions to hot and announced streams that have one, and makes thumbnails; see docs/transcoding.md. Default: off.
   #ffmpeg: /usr/bin/ffmpeg
-  # The most cores for all transcoding. Default: half of the relay's.
+  # The most cores for all transcoding and thumbnails. Default: half of the relay's.
   #transcode_cores: 4
   # When this relay starts, it does `vokalo policy set --playback token` for the whole cluster. false changes nothing.
   #require_playback_token: true

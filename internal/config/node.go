@@ -62,8 +62,8 @@ type Relay struct {
 	WHIPListen           string        `yaml:"whip_listen,omitempty" help:"UDP and TCP listener for the media of WHIP senders, on owned relays only (default: off)"`
 	WHIPHosts            []string      `yaml:"whip_hosts,omitempty" help:"IP addresses or names at which senders reach that listener (default: the host of public_url)"`
 	StopWindow           time.Duration `yaml:"stop_window,omitempty" help:"how long viewers wait for a stock encoder that has stopped cleanly, up to 25s (default 10s)"`
-	FFmpeg               string        `yaml:"ffmpeg,omitempty" help:"path or name of ffmpeg, which gives hot and announced one-rendition streams a ladder (default: no transcoding)"`
-	TranscodeCores       float64       `yaml:"transcode_cores,omitempty" help:"most cores for all transcoding (default: half of the relay's)"`
+	FFmpeg               string        `yaml:"ffmpeg,omitempty" help:"path or name of ffmpeg, which gives hot and announced one-rendition streams a ladder, and makes thumbnails (default: neither)"`
+	TranscodeCores       float64       `yaml:"transcode_cores,omitempty" help:"most cores for all transcoding and thumbnails (default: half of the relay's)"`
 	RequirePlaybackToken bool          `yaml:"require_playback_token,omitempty" help:"set the whole cluster's playback policy to token when this relay starts"`
 	MaxRequestRate       int           `yaml:"max_request_rate,omitempty" help:"requests per second from one address (default 20000)"`
 	CDNSecret            string        `yaml:"cdn_secret,omitempty"` // which the CDN must send with every pull; see docs/cdn.md

@@ -88,7 +88,7 @@ func TestPlayersReportWhatTheyExperience(t *testing.T) {
 			return err == nil && len(stream.Regions) > 0 && stream.Total.StallShare != nil && stream.Total.StallShare.P95 > 0
 		})
 	}
-	pattern := regexp.MustCompile(`vokalo_viewer_stall_ratio\{quantile="0.95",region="",stream="native"\} [\d.]+`)
+	pattern := regexp.MustCompile(`vokalo_experience_stall_ratio\{quantile="0.95",region="",stream="native"\} [\d.]+`)
 	harness.WaitUntil(t, "a replica exports the stall", func() bool {
 		var metrics []byte
 		for _, url := range c.ListAddresses(scenario.TierDirectory, cluster.GetMonitorURL) {

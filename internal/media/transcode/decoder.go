@@ -84,6 +84,8 @@ func (p *Pool) startDecoder(side int) (d *decoder, err error) {
 		}
 	}()
 	command := p.newCommand(ctx, buildDecoderArguments(side))
+	// The decoder replaces its buffers for each picture. glibc would return them to the kernel, and fault them in again.
+	command.Env = append(command.Env, "MALLOC_MMAP_THRESHOLD_=16777216", "MALLOC_TRIM_THRESHOLD_=67108864")
 	var messages tailBuffer
 	command.Stderr = &messages
 	timestamps, timestampWriter, err := os.Pipe()

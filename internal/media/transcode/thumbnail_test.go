@@ -193,7 +193,7 @@ func getCPUSeconds() (seconds float64) {
 func BenchmarkThumbnail(b *testing.B) {
 	thumbnailer := newTestThumbnailer(b, 8)
 	for _, source := range []struct{ size, bitrate string }{{"360x640", "400k"}, {"720x1280", "2500k"}, {"1080x1920", "6M"}} {
-		samples := encodeVideo(b, "testsrc2=s="+source.size+":r=30:d=2.1,noise=alls=6:allf=t",
+		samples := encodeVideo(b, "testsrc2=s="+source.size+":r=30:d=2.1,noise=alls=40,gblur=sigma=1.2",
 			"-preset veryfast -g 60 -sc_threshold 0 -colorspace bt709 -b:v "+source.bitrate)
 		file := buildFile(samples[60])
 		for _, side := range []int{320, 640, 1280} {
