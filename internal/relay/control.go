@@ -47,9 +47,6 @@ func (r *relay) runControlLoop(ctx context.Context, registerer prometheus.Regist
 			collector.Update(observed.Resources, max(minGrowth, encoderHeapGrowth*float64(r.encoderCount.Load())))
 			observed.Resources.Siblings = siblings.GetSiblings()
 			observed.Resources.ElasticTime = r.public.GetBusyTime()
-			if r.thumbnailer != nil {
-				observed.Resources.ElasticTime += r.thumbnailer.GetEncodingTime()
-			}
 			observed.Connections.Served, observed.Connections.Closed = r.public.CountEntryConnections()
 			resources := r.Tick(&observed)
 			cpuUsage.Set(resources.Usage.CPU)

@@ -1,5 +1,5 @@
-// Package still takes single pictures out of a broadcast: as an MP4 file with the frames that a decoder needs, and,
-// once they are decoded, as JPEG. It performs no I/O.
+// Package still takes single pictures out of a broadcast, as MP4 files with the frames that a decoder needs. It
+// performs no I/O.
 package still
 
 import (

@@ -2,7 +2,6 @@ package still
 
 import (
 	"errors"
-	"image"
 	"slices"
 	"testing"
 	"time"
@@ -78,26 +77,6 @@ func TestStillIsTheLatestKeyframeOrAnUnbrokenRunFromIt(t *testing.T) {
 			}
 		}
 	})
-}
-
-func TestPictureIsOrientedAsAPlayerShowsIt(t *testing.T) {
-	const one = 1 << 16
-	source := image.NewYCbCr(image.Rect(0, 0, 8, 4), image.YCbCrSubsampleRatio420)
-	source.Y[0] = 255
-	for name, test := range map[string]struct {
-		transform       [4]int32
-		size, topLeftAt image.Point
-	}{
-		"clockwise":        {[4]int32{0, one, -one, 0}, image.Pt(4, 8), image.Pt(3, 0)},
-		"counterclockwise": {[4]int32{0, -one, one, 0}, image.Pt(4, 8), image.Pt(0, 7)},
-		"upside down":      {[4]int32{-one, 0, 0, -one}, image.Pt(8, 4), image.Pt(7, 3)},
-		"mirrored":         {[4]int32{-one, 0, 0, one}, image.Pt(8, 4), image.Pt(7, 0)},
-	} {
-		oriented := orientPicture(source, &media.Config{Transform: test.transform})
-		if oriented.Rect.Size() != test.size || oriented.YCbCrAt(test.topLeftAt.X, test.topLeftAt.Y).Y != 255 {
-			t.Errorf("%s: got %v pixels: %v", name, oriented.Rect.Size(), oriented.Y)
-		}
-	}
 }
 
 func FuzzFindStill(f *testing.F) {

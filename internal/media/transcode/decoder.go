@@ -6,17 +6,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"image"
 	"io"
+	"mime/multipart"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/vokalo-live/vokalo/internal/media"
-	"github.com/vokalo-live/vokalo/internal/media/still"
 )
 
 // One ffmpeg process decodes the pictures of many streams, since its start costs as much as dozens of them. Black
@@ -30,7 +30,9 @@ const (
 )
 
 const (
-	decoderNiceness = 19
+	decoderNiceness  = 19
+	jpegQuantizer    = 5
+	outputBufferSize = 64 << 10
 	// maxHeldCount is the most frames that an H.264 decoder holds back to reorder them.
 	maxHeldCount  = 16
 	flushCount    = maxHeldCount + 2
@@ -44,48 +46,40 @@ const (
 // ErrUndecodable says that ffmpeg has found no picture in the frames.
 var ErrUndecodable = errors.New("the video cannot be decoded")
 
-// decoder is an ffmpeg process that scales pictures to fit a square. It is not safe for concurrent use.
+// decoder is an ffmpeg process that turns pictures into JPEG files. It is not safe for concurrent use.
 type decoder struct {
 	kill       context.CancelFunc
 	wait       func() error
 	input      io.Writer
-	output     io.Reader
+	output     *multipart.Reader
 	timestamps *bufio.Scanner // has a line for each frame with rolePicture or roleEnd, before that frame is output
-	canvas     *image.YCbCr
+	conversion conversion
 	frameCount int
 }
 
-func buildDecoderArguments(side int) []string {
-	// This is still.FitSize. The output's size must be constant, so the picture is padded.
-	fit := func(length string) string {
-		return fmt.Sprintf("'max(2*trunc(%s*min(%d,max(iw,ih))/max(iw,ih)/2),2)'", length, side)
-	}
+func buildDecoderArguments(c conversion) []string {
 	filters := []string{
 		fmt.Sprintf("select='mod(pts,%d)'", roleCount),
 		"metadata=mode=add:key=k:value=1",
 		fmt.Sprintf(`metadata=mode=print:key=k:direct=1:file='pipe\:%d'`, firstOutputDescriptor),
 		fmt.Sprintf("select='eq(mod(pts,%d),%d)'", roleCount, rolePicture),
-		fmt.Sprintf("scale=eval=frame:w=%s:h=%s:flags=bilinear:out_range=full", fit("iw"), fit("ih")) +
-			":in_color_matrix=bt601:out_color_matrix=bt601", // which leaves the matrix to still.EncodeJPEG
-		"format=yuvj420p",
-		fmt.Sprintf("pad=%d:%[1]d:eval=frame", side),
+		c.formatFilters(),
 	}
 	return strings.Fields(fmt.Sprintf(`-nostdin -v error -copyts -protocol_whitelist pipe -probesize 32
 		-analyzeduration 1 -fpsprobesize 0 -threads 1 -max_pixels %d -noautorotate -reinit_filter 0
 		-f flv -i pipe:0 -filter_threads 1 -vf %s -fps_mode passthrough -enc_time_base 1:1000 -threads 1
-		-flush_packets 1 -f rawvideo pipe:1`, maxDecodedPixels, strings.Join(filters, ",")))
+		-c:v mjpeg -q:v %d -bitexact -flush_packets 1 -f mpjpeg pipe:1`,
+		maxDecodedPixels, strings.Join(filters, ","), jpegQuantizer))
 }
 
-func (p *Pool) startDecoder(side int) (d *decoder, err error) {
+func (p *Pool) startDecoder(c conversion) (d *decoder, err error) {
 	ctx, kill := context.WithCancel(context.Background())
 	defer func() {
 		if err != nil {
 			kill()
 		}
 	}()
-	command := p.newCommand(ctx, buildDecoderArguments(side))
-	// The decoder replaces its buffers for each picture. glibc would return them to the kernel, and fault them in again.
-	command.Env = append(command.Env, "MALLOC_MMAP_THRESHOLD_=16777216", "MALLOC_TRIM_THRESHOLD_=67108864")
+	command := p.newCommand(ctx, buildDecoderArguments(c))
 	var messages tailBuffer
 	command.Stderr = &messages
 	timestamps, timestampWriter, err := os.Pipe()
@@ -95,14 +89,15 @@ func (p *Pool) startDecoder(side int) (d *decoder, err error) {
 	defer timestampWriter.Close()
 	context.AfterFunc(ctx, func() { timestamps.Close() })
 	command.ExtraFiles = []*os.File{timestampWriter}
-	d = &decoder{kill: kill, timestamps: bufio.NewScanner(timestamps)}
-	d.canvas = image.NewYCbCr(image.Rect(0, 0, side, side), image.YCbCrSubsampleRatio420)
+	d = &decoder{kill: kill, timestamps: bufio.NewScanner(timestamps), conversion: c}
 	if d.input, err = command.StdinPipe(); err != nil {
 		return nil, err
 	}
-	if d.output, err = command.StdoutPipe(); err != nil {
+	output, err := command.StdoutPipe()
+	if err != nil {
 		return nil, err
 	}
+	d.output = multipart.NewReader(bufio.NewReaderSize(output, outputBufferSize), "ffmpeg")
 	if err := command.Start(); err != nil {
 		return nil, err
 	}
@@ -120,9 +115,8 @@ func (d *decoder) stop() error {
 	return d.wait()
 }
 
-// decodePicture returns the last of samples, in memory that the next call reuses. After an error other than
-// ErrUndecodable the decoder must be stopped.
-func (d *decoder) decodePicture(samples []media.Sample) (*image.YCbCr, error) {
+// convertPicture returns the last of samples. After an error other than ErrUndecodable the decoder must be stopped.
+func (d *decoder) convertPicture(samples []media.Sample) ([]byte, error) {
 	var input []byte
 	if d.frameCount == 0 { // ffmpeg takes the stream's parameters from its first frames
 		input, _ = d.appendBlackFrames([]byte(flvHeader), roleReference)
@@ -135,38 +129,50 @@ func (d *decoder) decodePicture(samples []media.Sample) (*image.YCbCr, error) {
 		_, err := d.input.Write(input)
 		written <- err
 	}()
-	err := d.readPicture(pictureTime, endTime)
+	encoded, err := d.readPicture(pictureTime, endTime)
 	if err != nil && err != ErrUndecodable {
 		d.kill()
 	}
 	if writeErr := <-written; writeErr != nil || err != nil {
 		return nil, cmp.Or(writeErr, err)
 	}
-	width, height := still.FitSize(samples[0].Config, d.canvas.Rect.Dx())
-	return d.canvas.SubImage(image.Rect(0, 0, width, height)).(*image.YCbCr), nil
+	return encoded, nil
 }
 
-// readPicture reads the frame with pictureTime into the canvas, and returns after the one with endTime.
-func (d *decoder) readPicture(pictureTime, endTime int) error {
-	result := ErrUndecodable
+// readPicture returns the frame with pictureTime, once that with endTime is decoded.
+func (d *decoder) readPicture(pictureTime, endTime int) (encoded []byte, err error) {
 	for d.timestamps.Scan() {
 		var index, timestamp int
 		if _, err := fmt.Sscanf(d.timestamps.Text(), "frame:%d pts:%d", &index, &timestamp); err != nil {
 			continue // the line of the metadata
 		}
-		if timestamp == endTime {
-			return result
-		} else if timestamp != pictureTime {
-			return fmt.Errorf("ffmpeg output a frame at %d ms, expected %d ms", timestamp, pictureTime)
+		switch {
+		case timestamp == endTime && encoded == nil:
+			return nil, ErrUndecodable
+		case timestamp == endTime:
+			return encoded, nil
+		case timestamp != pictureTime:
+			return nil, fmt.Errorf("ffmpeg output a frame at %d ms, expected %d ms", timestamp, pictureTime)
 		}
-		for _, plane := range [][]byte{d.canvas.Y, d.canvas.Cb, d.canvas.Cr} {
-			if _, err := io.ReadFull(d.output, plane); err != nil {
-				return err
-			}
+		part, err := d.output.NextRawPart()
+		if err == nil {
+			encoded, err = readPart(part)
 		}
-		result = nil
+		if err != nil {
+			return nil, err
+		}
 	}
-	return cmp.Or(d.timestamps.Err(), io.ErrUnexpectedEOF)
+	return nil, cmp.Or(d.timestamps.Err(), io.ErrUnexpectedEOF)
+}
+
+func readPart(part *multipart.Part) ([]byte, error) {
+	size, err := strconv.ParseUint(part.Header.Get("Content-Length"), 10, 23)
+	if err != nil {
+		return nil, fmt.Errorf("ffmpeg output a picture without a valid length: %w", err)
+	}
+	data := make([]byte, size)
+	_, err = io.ReadFull(part, data)
+	return data, err
 }
 
 // appendSamples gives samples the next timestamps, in their order of presentation, and returns that of the last.

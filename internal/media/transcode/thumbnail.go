@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/media"
 	"github.com/vokalo-live/vokalo/internal/media/still"
 )
 
@@ -22,6 +21,7 @@ const (
 	// turnCheckInterval bounds a wait, since the spare cores change.
 	turnCheckInterval  = 5 * time.Millisecond
 	decoderIdleTimeout = time.Minute
+	maxIdleCount       = 32
 )
 
 // ErrNoCPU says that the spare cores are taken by other pictures, or that there are none.
@@ -37,7 +37,6 @@ type Thumbnailer struct {
 	idle         []*idleDecoder // the latest last
 	runningCount int
 	busyUntil    time.Time // when the spare cores will have paid for the pictures so far
-	encodingTime time.Duration
 }
 
 type idleDecoder struct {
@@ -50,14 +49,8 @@ func (p *Pool) NewThumbnailer(getSpareCores func() float64) *Thumbnailer {
 	return &Thumbnailer{pool: p, getSpareCores: getSpareCores, turn: make(chan struct{}, 1)}
 }
 
-// GetEncodingTime returns the total time of the work that runs in this process and not in ffmpeg.
-func (t *Thumbnailer) GetEncodingTime() time.Duration {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.encodingTime
-}
-
-// MakeJPEG returns the picture of file, a still.Still.File, with at most side pixels on its longer side. side is even.
+// MakeJPEG returns the picture of file, a still.Still.File, with at most side pixels on its longer side.
+// side is a multiple of 160.
 func (t *Thumbnailer) MakeJPEG(ctx context.Context, file []byte, side int) ([]byte, error) {
 	samples, err := still.ParseFile(file)
 	if err != nil {
@@ -71,16 +64,17 @@ func (t *Thumbnailer) MakeJPEG(ctx context.Context, file []byte, side int) ([]by
 		return nil, err
 	}
 	defer t.finishTurn(time.Now(), spareCores)
+	planned := planConversion(samples[0].Config, side)
 	for {
-		d := t.takeDecoder(side)
+		d := t.takeDecoder(planned)
 		isReused := d != nil
 		if !isReused {
-			if d, err = t.pool.startDecoder(side); err != nil {
+			if d, err = t.pool.startDecoder(planned); err != nil {
 				return nil, err
 			}
 		}
 		startedAt := time.Now()
-		encoded, err := t.convertPicture(d, samples)
+		encoded, err := d.convertPicture(samples)
 		if err == nil || errors.Is(err, ErrUndecodable) {
 			t.keepDecoder(d)
 			return encoded, err
@@ -90,19 +84,6 @@ func (t *Thumbnailer) MakeJPEG(ctx context.Context, file []byte, side int) ([]by
 			return nil, err
 		}
 	}
-}
-
-func (t *Thumbnailer) convertPicture(d *decoder, samples []media.Sample) ([]byte, error) {
-	decoded, err := d.decodePicture(samples)
-	if err != nil {
-		return nil, err
-	}
-	startedAt := time.Now()
-	encoded, err := still.EncodeJPEG(decoded, samples[0].Config)
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.encodingTime += time.Since(startedAt)
-	return encoded, err
 }
 
 // awaitTurn returns when the earlier pictures are paid for, and a spare core is free.
@@ -150,12 +131,12 @@ func (t *Thumbnailer) finishTurn(startedAt time.Time, spareCores float64) {
 	t.busyUntil = t.busyUntil.Add(time.Duration(float64(time.Since(startedAt)) / spareCores))
 }
 
-// takeDecoder returns the idle decoder for side that was used last, so that the others expire, or nil.
-func (t *Thumbnailer) takeDecoder(side int) *decoder {
+// takeDecoder returns the idle decoder for c that was used last, so that the others expire, or nil.
+func (t *Thumbnailer) takeDecoder(c conversion) *decoder {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for index, idle := range slices.Backward(t.idle) {
-		if idle.canvas.Rect.Dx() == side && idle.expiry.Stop() {
+		if idle.conversion == c && idle.expiry.Stop() {
 			t.idle = slices.Delete(t.idle, index, index+1)
 			return idle.decoder
 		}
@@ -177,5 +158,8 @@ func (t *Thumbnailer) keepDecoder(d *decoder) {
 		defer t.mutex.Unlock()
 		t.idle = slices.DeleteFunc(t.idle, func(other *idleDecoder) bool { return other == idle })
 	})
-	t.idle = append(t.idle, idle)
+	if t.idle = append(t.idle, idle); len(t.idle) > maxIdleCount && t.idle[0].expiry.Stop() {
+		go t.idle[0].stop()
+		t.idle = slices.Delete(t.idle, 0, 1)
+	}
 }

@@ -27,7 +27,7 @@ func newTestThumbnailer(t testing.TB, spareCores float64) *Thumbnailer {
 
 func (t *Thumbnailer) stopDecoders() {
 	for len(t.idle) > 0 {
-		t.takeDecoder(t.idle[0].canvas.Rect.Dx()).stop()
+		t.takeDecoder(t.idle[0].conversion).stop()
 	}
 }
 
@@ -70,7 +70,7 @@ func hasColor(picture image.Image, x, y int, expected [3]int) bool {
 	return true
 }
 
-func TestOneProcessDecodesEveryKindOfStream(t *testing.T) {
+func TestThumbnailHasTheShapeAndColorsOfItsStream(t *testing.T) {
 	t.Parallel()
 	thumbnailer := newTestThumbnailer(t, 8)
 	const bt709 = "-vf scale=out_color_matrix=bt709 -colorspace bt709"
@@ -83,9 +83,11 @@ func TestOneProcessDecodesEveryKindOfStream(t *testing.T) {
 		{"720x1280", "-bf 3", [3]int{40, 200, 40}, image.Pt(180, 320)},
 		{"1280x720", "-bf 16 -refs 16 " + bt709, [3]int{30, 220, 60}, image.Pt(320, 180)},
 		{"160x96", "", [3]int{250, 250, 250}, image.Pt(160, 96)},
-		{"590x1278", "", [3]int{40, 40, 200}, image.Pt(146, 320)},
+		{"590x1278", "", [3]int{40, 40, 200}, image.Pt(148, 320)},
 		{"640x480", "-pix_fmt yuvj420p -flags +ildct", [3]int{20, 20, 20}, image.Pt(320, 240)},
+		{"320x240", "", [3]int{120, 60, 180}, image.Pt(320, 240)},
 		{"480x480", "-vf setsar=2", [3]int{120, 60, 180}, image.Pt(320, 160)},
+		{"368x654", "", [3]int{120, 60, 180}, image.Pt(180, 320)},
 	} {
 		source := fmt.Sprintf("color=0x%02x%02x%02x:s=%s:d=0.2", test.color[0], test.color[1], test.color[2], test.size)
 		picture := makeThumbnail(t, thumbnailer, 320, encodeVideo(t, source, test.options)[0])
@@ -95,8 +97,31 @@ func TestOneProcessDecodesEveryKindOfStream(t *testing.T) {
 			t.Errorf("%+v: got %v with %v and %v", test, size, picture.At(0, 0), picture.At(size.X-1, size.Y-1))
 		}
 	}
-	if len(thumbnailer.idle) != 1 || thumbnailer.idle[0].frameCount < 7*flushCount {
-		t.Errorf("%d processes are idle, expected one that has decoded every picture", len(thumbnailer.idle))
+	if len(thumbnailer.idle) != 6 {
+		t.Errorf("%d processes are idle, expected one for each of 6 shapes", len(thumbnailer.idle))
+	}
+}
+
+func TestThumbnailIsOrientedAsAPlayerShowsIt(t *testing.T) {
+	t.Parallel()
+	const one = 1 << 16
+	thumbnailer := newTestThumbnailer(t, 8)
+	sample := encodeVideo(t, "color=black:s=128x64:d=0.1,drawbox=0:0:16:16:white:fill", "")[0]
+	for name, test := range map[string]struct {
+		transform       [4]int32
+		size, topLeftAt image.Point
+	}{
+		"clockwise":        {[4]int32{0, one, -one, 0}, image.Pt(64, 128), image.Pt(63, 0)},
+		"counterclockwise": {[4]int32{0, -one, one, 0}, image.Pt(64, 128), image.Pt(0, 127)},
+		"upside down":      {[4]int32{-one, 0, 0, -one}, image.Pt(128, 64), image.Pt(127, 63)},
+	} {
+		turned := *sample.Config
+		turned.Transform, sample.Config = test.transform, &turned
+		picture := makeThumbnail(t, thumbnailer, 320, sample)
+		if size := picture.Bounds().Size(); size != test.size ||
+			!hasColor(picture, test.topLeftAt.X, test.topLeftAt.Y, [3]int{255, 255, 255}) {
+			t.Errorf("%s: got %v pixels, with %v at %v", name, size, picture.At(test.topLeftAt.X, test.topLeftAt.Y), test.topLeftAt)
+		}
 	}
 }
 
@@ -194,8 +219,9 @@ func BenchmarkThumbnail(b *testing.B) {
 	thumbnailer := newTestThumbnailer(b, 8)
 	for _, source := range []struct{ size, bitrate string }{{"360x640", "400k"}, {"720x1280", "2500k"}, {"1080x1920", "6M"}} {
 		samples := encodeVideo(b, "testsrc2=s="+source.size+":r=30:d=2.1,noise=alls=40,gblur=sigma=1.2",
-			"-preset veryfast -g 60 -sc_threshold 0 -colorspace bt709 -b:v "+source.bitrate)
-		file := buildFile(samples[60])
+			fmt.Sprintf("-preset veryfast -tune zerolatency -g 60 -sc_threshold 0 -colorspace bt709 "+
+				"-b:v %s -maxrate %[1]s -bufsize %[1]s", source.bitrate))
+		file := buildFile(samples[0])
 		for _, side := range []int{320, 640, 1280} {
 			b.Run(fmt.Sprint(source.size, "/", side), func(b *testing.B) {
 				start := getCPUSeconds()
