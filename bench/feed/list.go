@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http/httptrace"
 	"time"
 
 	"github.com/vokalo-live/vokalo/client"
@@ -43,12 +44,15 @@ func measureList(ctx context.Context, c *cluster.Cluster) (failure error) {
 		return err
 	}
 	for _, query := range []admin.StreamQuery{{ByViewers: true, Limit: 50}, {ByViewers: true, Limit: *showCount}} {
-		var durations []time.Duration
+		var durations, headDurations []time.Duration
 		for _, url := range c.ListAdminURLs() {
 			reader := admin.NewClient([]string{url}, token)
 			for range listRequestCount {
 				start := time.Now()
-				page, err := reader.QueryStreams(ctx, query)
+				trace := &httptrace.ClientTrace{
+					GotFirstResponseByte: func() { headDurations = append(headDurations, time.Since(start)) },
+				}
+				page, err := reader.QueryStreams(httptrace.WithClientTrace(ctx, trace), query)
 				if err != nil || page.MatchCount != *showCount || len(page.Streams) != min(query.Limit, *showCount) {
 					return fmt.Errorf("the list has %d of %d shows: %v", len(page.Streams), page.MatchCount, err)
 				}
@@ -57,8 +61,9 @@ func measureList(ctx context.Context, c *cluster.Cluster) (failure error) {
 			}
 		}
 		slowest := findPercentile(durations, 100)
-		fmt.Printf("list of the %d most watched of %d shows: median %v, slowest of %d %v\n",
-			query.Limit, *showCount, findPercentile(durations, 50), len(durations), slowest)
+		fmt.Printf("list of the %d most watched of %d shows: median %v, slowest of %d %v; to its first byte %v and %v\n",
+			query.Limit, *showCount, findPercentile(durations, 50), len(durations), slowest,
+			findPercentile(headDurations, 50), findPercentile(headDurations, 100))
 		if slowest > maxListTime {
 			failure = errors.Join(failure, fmt.Errorf("a list of %d took over %v", query.Limit, maxListTime))
 		}

@@ -40,7 +40,7 @@ var (
 	videoSize   = flag.String("size", "720x1280", "their picture size")
 	videoRate   = flag.String("bitrate", "2500k", "their bitrate")
 	groupLength = flag.Int("keyframe-interval", 60, "their frames from one keyframe to the next, at 30 a second")
-	roundCount  = flag.Int("rounds", 3, "rounds of default thumbnails")
+	roundCount  = flag.Int("rounds", 5, "rounds of default thumbnails")
 	showCount   = flag.Int("shows", targetShowCount, "shows, for the list")
 )
 

@@ -128,11 +128,17 @@ func measurePictures(ctx context.Context, c *cluster.Cluster) (failure error) {
 		return cores
 	}
 	fmt.Printf("%d streams of %s at %s with a keyframe in %d frames\n", *streamCount, *videoSize, *videoRate, *groupLength)
+	// The sellers cost several times as much as the pictures, so a single round is not precise.
+	meanCores := 0.0
 	for range *roundCount {
 		idle = runRound(c, 0, nil)
-		if cores := measureFeed("medium", replay.ThumbnailName); cores >= maxFeedCores {
-			failure = errors.Join(failure, fmt.Errorf("the feed needs %.1f cores, expected under %d", cores, maxFeedCores))
-		}
+		meanCores += measureFeed("medium", replay.ThumbnailName) / float64(*roundCount)
+	}
+	fmt.Printf("mean: %.1f ms for a thumbnail, and %.1f cores for %d shows; the nodes use %.1f cores without pictures\n",
+		meanCores*float64(pictureInterval.Milliseconds())/targetShowCount, meanCores, targetShowCount,
+		idle.cpu.nodes/pictureInterval.Seconds())
+	if meanCores >= maxFeedCores {
+		failure = errors.Join(failure, fmt.Errorf("the feed needs %.1f cores, expected under %d", meanCores, maxFeedCores))
 	}
 	measureFeed("small", replay.ThumbnailName+"?size=small")
 	measureFeed("large", replay.ThumbnailName+"?size=large")

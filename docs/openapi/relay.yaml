@@ -97,6 +97,7 @@ paths:
       x-scopes: [play]
       security: [{bearer: []}, {query: []}, {}]
       parameters:
+        - {name: inline, in: query, schema: {type: string, enum: ['0', '1']}}
         - {$ref: '#/components/parameters/renditionName'}
         - {$ref: '#/components/parameters/lower'}
         - {name: latency, in: query, schema: {type: string, enum: [low]}}
@@ -107,8 +108,8 @@ paths:
         - {$ref: '#/components/parameters/hops'}
       responses:
         '200':
-          description: The session's multivariant playlist
-          content: {application/vnd.apple.mpegurl: {}}
+          description: The session's multivariant playlist; with inline=1 it may include the first media
+          content: {application/vnd.apple.mpegurl: {}, application/vnd.vokalo.inline: {}}
         '307': {$ref: '#/components/responses/Redirect'}
         4XX: {$ref: '#/components/responses/Refusal'}
         '503': {$ref: '#/components/responses/Refusal'}
@@ -1076,17 +1077,21 @@ components:
       properties:
         epoch: {type: integer}
         format: {type: string}
-        renditions:
+        renditions: {type: array, items: {$ref: '#/components/schemas/Rendition'}}
+        omitted:
           type: array
-          items:
-            type: object
-            required: [name, bitrate]
-            properties:
-              name: {type: string}
-              bitrate: {type: integer, description: Peak bit/s}
-              codecs: {type: string}
-              width: {type: integer}
-              height: {type: integer}
+          items: {$ref: '#/components/schemas/Rendition'}
+          description: Those that the seller does not send at present
+    Rendition:
+      type: object
+      description: One encoding of a broadcast.
+      required: [name, bitrate]
+      properties:
+        name: {type: string}
+        bitrate: {type: integer, description: Peak bit/s}
+        codecs: {type: string}
+        width: {type: integer}
+        height: {type: integer}
     CdnListing:
       type: object
       description: A show's recent segments.
