@@ -73,10 +73,10 @@ type Report struct {
 
 	// UpgradedBefore repeats the latest Loads.UpgradedBefore in Unix milliseconds, so that it outlives a leader.
 	UpgradedBefore int64 `json:"upgraded_before,omitempty"`
-	// UpgradeStep is the Loads.UpgradedBefore that would upgrade one in UpgradeStepCount of the relay's HLS sessions
-	// that wait for it, or 0 if none does. UpgradeFree is the rate that is free for upgrades.
-	UpgradeStep int64   `json:"upgrade_step,omitempty"`
-	UpgradeFree float64 `json:"upgrade_free,omitempty"`
+	// UpgradeBacklog is nil if no HLS session waits for an upgrade. UpgradeFree is the rate that is free for upgrades,
+	// and is negative by what the relay lacks for the newcomers that it expects.
+	UpgradeBacklog *UpgradeBacklog `json:"upgrade_backlog,omitempty"`
+	UpgradeFree    float64         `json:"upgrade_free,omitempty"`
 
 	Checkpoint *CheckpointReport `json:"checkpoint,omitempty"` // of an origin
 	// AcceptsEpochRanges is set by an origin that opens every epoch of a grant. Release 0001eadc opens only the first.
@@ -180,6 +180,3 @@ type Loads struct {
 
 // ErrRevoked reports a publish token that was issued before its stream's key was revoked.
 var ErrRevoked = errors.New("the stream key has been revoked")
-
-// UpgradeStepCount is the inverse of the share of the waiting HLS sessions that Report.UpgradeStep covers.
-const UpgradeStepCount = 4

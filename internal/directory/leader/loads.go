@@ -19,9 +19,6 @@ const (
 	MaxSampleSize = uniformSampleSize + regionSampleSize + centralSampleSize + cloudSampleSize
 )
 
-// minUpgradeAge is the age below which an HLS session is not upgraded: a surge that began then has not shown its size.
-const minUpgradeAge = 12 * time.Second
-
 // loadIndex lists the usable relays as of the last PlanMaintenance. Their reports stay current through the pointers.
 type loadIndex struct {
 	all, central, freeCloud         []*Session
@@ -32,13 +29,12 @@ type loadIndex struct {
 	upgradedBefore                  int64         // see protocol.Loads
 	clockOffset                     time.Duration // from the term's time to the Unix time of the relays' ticket clocks; 0 if unknown
 	domainReserve                   float64
-	upgradeFree                     float64
 	free, reserve                   float64 // summed over all; reserve excludes free
 }
 
 func (t *Tracker) indexLoads(nodes []*state.Node, now time.Duration) {
-	index, deficit := loadIndex{regions: map[string][]*Session{}, upgradedBefore: t.loads.upgradedBefore}, 0.0
-	var upgradeSteps []int64
+	index := loadIndex{regions: map[string][]*Session{}, upgradedBefore: t.loads.upgradedBefore}
+	var upgrades upgradeDemand
 	clockOffsets := map[bool][]time.Duration{} // by Report.IsClockSynchronized
 	for _, node := range nodes {
 		session := t.sessions[node.ID]
@@ -51,10 +47,7 @@ func (t *Tracker) indexLoads(nodes []*state.Node, now time.Duration) {
 		}
 		index.queuedRate += session.Report.QueuedRate
 		index.upgradedBefore = max(index.upgradedBefore, session.Report.UpgradedBefore)
-		deficit += session.Report.Deficit
-		if step := session.Report.UpgradeStep; step != 0 {
-			upgradeSteps = append(upgradeSteps, step)
-		}
+		upgrades.add(&session.Report)
 		if node.State != topology.StateActive || session.Report.Sealed {
 			continue
 		}
@@ -62,7 +55,6 @@ func (t *Tracker) indexLoads(nodes []*state.Node, now time.Duration) {
 		index.reserveUsed += session.Report.ReserveUsed + session.Report.DisplacedRate
 		index.refill += session.Report.Refill
 		index.domainReserve += session.Report.DomainReserve
-		index.upgradeFree += session.Report.UpgradeFree
 		index.free += session.Report.Free
 		index.reserve += max(session.Report.ReserveFree-session.Report.Free, 0)
 		index.regions[node.Region] = append(index.regions[node.Region], session)
@@ -82,17 +74,7 @@ func (t *Tracker) indexLoads(nodes []*state.Node, now time.Duration) {
 	index.siteLink = t.sumSiteLink(nodes, now)
 	index.cdn = computeCDNHint(index.all)
 	t.loads = index
-	latest, committed := t.GetClusterTime(now)-minUpgradeAge.Milliseconds(), index.queuedRate+index.reserveUsed
-	switch {
-	case deficit == 0:
-	case index.refill >= deficit+committed+index.domainReserve:
-		t.loads.upgradedBefore = max(index.upgradedBefore, latest)
-	case len(upgradeSteps) > 0 && index.upgradeFree >= deficit/topology.UpgradeStepCount+committed:
-		// A relay counts a session in its step until it is upgraded, so no capacity is granted twice. The median
-		// keeps a full relay, whose few sessions must move first, from holding up the others.
-		slices.Sort(upgradeSteps)
-		t.loads.upgradedBefore = max(index.upgradedBefore, min(upgradeSteps[(len(upgradeSteps)-1)/2], latest))
-	}
+	t.loads.upgradedBefore = upgrades.advanceUpgradeTime(&index, t.GetClusterTime(now))
 }
 
 // GetClusterTime returns protocol.Loads.ClusterTime.

@@ -195,20 +195,31 @@ func TestStreamRecordsAreBoundedAndNoEpochRepeats(t *testing.T) {
 	}
 }
 
-func TestUpgradeTimeAdvancesByAStepThatFits(t *testing.T) {
+func TestUpgradeTimeAdvancesByTheShareThatFits(t *testing.T) {
 	f, start := newFleet(6), time.Unix(1_800_000_000, 0)
-	step := start.Add(-time.Minute).UnixMilli()
+	oldest := start.Add(-time.Minute).UnixMilli()
+	startTimes := [...]int64{oldest, oldest + 1000, oldest + 2000, oldest + 3000, oldest + 43000}
 	for _, test := range []struct {
-		upgradeFree float64
-		expected    int64
-	}{{20, 0}, {30, step}} {
+		upgradeFree, queuedRate float64
+		grantedRate, expected   int64
+	}{
+		{upgradeFree: -50},
+		{upgradeFree: 50, queuedRate: 50},
+		{upgradeFree: 20, grantedRate: 10},
+		{upgradeFree: 20, expected: oldest + 400},
+		{upgradeFree: 100, expected: oldest + 2000},
+		{upgradeFree: 175, expected: oldest + 23000},
+	} {
 		f.report = topology.Report{
-			Deficit: 100, Refill: 50, UpgradeFree: test.upgradeFree, UpgradeStep: step,
+			Deficit: 200, Refill: 50, UpgradeFree: test.upgradeFree, QueuedRate: test.queuedRate,
+			UpgradeBacklog: &topology.UpgradeBacklog{
+				GrantedRate: test.grantedRate, WaitingRate: 100 - test.grantedRate, StartTimes: startTimes,
+			},
 			ClusterTime: start.Add(f.now).UnixMilli(),
 		}
 		f.runFor(time.Second, f.ids)
-		if got := f.tracker.SampleLoads("").UpgradedBefore; got != test.expected {
-			t.Fatalf("UpgradedBefore = %d with UpgradeFree %g, expected %d", got, test.upgradeFree, test.expected)
+		if got := f.tracker.SampleLoads("").UpgradedBefore; got < test.expected-20 || got > test.expected+20 {
+			t.Fatalf("UpgradedBefore = %d with %+v, expected %d", got, test, test.expected)
 		}
 	}
 }

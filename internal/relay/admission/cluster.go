@@ -306,14 +306,6 @@ func (k *cluster) countSenders(loads *topology.Loads) senderCounts {
 	return counts
 }
 
-// GetUpgradeTimes returns two readings of the ticket clock. An HLS session that began before upgradable may be upgraded
-// now. One that began after upgraded has been upgraded by no relay.
-func (c *Controller) GetUpgradeTimes() (upgradable, upgraded time.Time) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.cluster.upgradableBefore, c.cluster.upgradedBefore
-}
-
 // refreshStaleLoads keeps spilling possible, at a low rate, while the directory is down.
 func (c *Controller) refreshStaleLoads(now time.Time) {
 	if now.Sub(c.cluster.loadsAt) < staleLoadsAge {

@@ -68,7 +68,8 @@ type Controller struct {
 	sealed    bool // the relay is empty, and admits nothing again
 	tickedAt  time.Time
 
-	resumeCount int // see topology.Report
+	resumeCount       int     // see topology.Report
+	uncleanExitCredit float64 // the rate of the unreachable viewers that need no hold
 
 	forecast   forecast
 	refill     refill
@@ -87,7 +88,7 @@ type Controller struct {
 	gatherWeights gatherWeights
 	hintedAt      time.Time // of the latest loads from the directory
 
-	upgradeStep time.Time // see SetUpgradeStep
+	upgradeBacklog *topology.UpgradeBacklog // see SetWaitingUpgrades
 }
 
 // NewController returns the controller of relay self. It admits nobody until SetAccepting.
@@ -210,13 +211,11 @@ func (c *Controller) FillReport(report *topology.Report) {
 	if !c.cluster.upgradedBefore.IsZero() {
 		report.UpgradedBefore = c.cluster.upgradedBefore.UnixMilli()
 	}
-	if !c.upgradeStep.IsZero() {
-		report.UpgradeStep = c.upgradeStep.UnixMilli()
-	}
+	report.UpgradeBacklog = c.upgradeBacklog
 	if !c.accepting {
 		return
 	}
-	report.UpgradeFree = max(c.getFree(ledger.PriorityUpgrade), 0)
+	report.UpgradeFree = c.getUpgradeFree()
 	report.Free = c.getAdvertisedCapacity()
 	report.ReserveUsed = c.getReserveUsed()
 	report.DomainReserve = c.ledger.SumHolds(ledger.HoldDomainReserve)
@@ -230,13 +229,6 @@ func (c *Controller) FillReport(report *topology.Report) {
 	if c.ledger.GetRedirectRate() >= minTransferCount {
 		report.ServedWait = c.findServedWait(spareRetryRate)
 	}
-}
-
-// SetUpgradeStep sets topology.Report.UpgradeStep to a reading of the ticket clock, or clears it with the zero time.
-func (c *Controller) SetUpgradeStep(stepTime time.Time) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.upgradeStep = stepTime
 }
 
 // CountViewers returns the number of viewers of each stream that has any.

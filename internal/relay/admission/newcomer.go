@@ -66,6 +66,7 @@ func (c *Controller) recordArrival(n *newcomer) {
 	if n.IsRepeated {
 		return
 	}
+	c.recordLowestRate(n)
 	c.popularity.record(n.streamHash)
 	c.queue.allStreams.recordArrival(n.Waited, n.cost.Rate)
 	if !c.popularity.isDominant(n.streamHash) {

@@ -60,7 +60,7 @@ func (s *Server) tick(now instant, isDraining bool) {
 	if isDue {
 		s.sweepSessions(now)
 		s.retryLostRequests()
-		s.reportUpgradeStep(now)
+		s.reportWaitingUpgrades(now)
 		s.shareVouchers(now)
 		return
 	}

@@ -1,0 +1,94 @@
+package admission
+
+import (
+	"math"
+	"time"
+
+	"github.com/vokalo-live/vokalo/internal/relay/ledger"
+)
+
+const (
+	// rateSmoothing is the time constant of every measured rate of requests and departures.
+	rateSmoothing = 2 * time.Second
+	// demandHorizon is how long past demand counts.
+	demandHorizon = 10 * time.Second
+	// surgeHorizon is how long demand that grows is expected to go on growing. It covers a whole surge of 15 s, the
+	// uneven growth of the relays, and the failure of one at the peak.
+	surgeHorizon = 22 * time.Second
+	// A surge has ended once demand has not grown for surgeEndTicks.
+	surgeEndTicks = int(3 * time.Second / TickInterval)
+	// Demand grows if it has risen by growthDeviations standard deviations in surgeEndTicks, or by burstDeviations in
+	// any shorter time.
+	growthDeviations = 2
+	burstDeviations  = 2.5
+	// savedShareWeight is that of one newcomer in forecast.savedShare.
+	savedShareWeight = 1.0 / 32
+	// Subscriptions that end are expected back for parentHoldTicks: what a failure frees is not free.
+	parentHoldTicks = int(demandHorizon / TickInterval)
+)
+
+// forecast is the load that the relay expects, besides its entries.
+type forecast struct {
+	lastDemand        float64
+	spilled, released float64                // since the latest tick
+	releaseRate       float64                // smoothed, per second
+	recentGrowths     [surgeEndTicks]float64 // of demand in the latest ticks, newest first
+	// savedShare of the recent newcomers' requested rates is not needed at the lowest renditions that they accept.
+	savedShare float64
+
+	parentRates   [parentHoldTicks]float64 // at the latest ticks
+	position      int
+	maxParentRate float64
+}
+
+func (c *Controller) advanceForecast(elapsed time.Duration) {
+	f, viewers := &c.forecast, c.ledger.GetViewerTotal()
+	demand := viewers.Rate + viewers.Deficit + c.queue.total.rate
+	copy(f.recentGrowths[1:], f.recentGrowths[:])
+	f.recentGrowths[0] = demand - f.lastDemand + f.spilled
+	f.releaseRate += ledger.GetSmoothingWeight(elapsed, rateSmoothing) * (f.released/elapsed.Seconds() - f.releaseRate)
+	c.observeService(elapsed)
+	f.lastDemand = demand
+	f.spilled, f.released = 0, 0
+
+	f.position = (f.position + 1) % parentHoldTicks
+	f.parentRates[f.position] = c.ledger.GetTotal(ledger.KindSubscriptions).Rate
+	f.maxParentRate = 0
+	for _, rate := range f.parentRates {
+		f.maxParentRate = max(f.maxParentRate, rate)
+	}
+}
+
+// recordLowestRate counts a first attempt into savedShare.
+func (c *Controller) recordLowestRate(n *newcomer) {
+	if n.Rates == nil || n.Waited > 0 {
+		return
+	}
+	savedShare := 0.0
+	if n.AcceptLower && !c.settings.DisableAdmitLow {
+		savedShare = (n.requestedRate - n.Rates[0]) / max(c.ledger.GetTypicalRate(), n.Rates[0])
+	}
+	c.forecast.savedShare += savedShareWeight * (savedShare - c.forecast.savedShare)
+}
+
+// getGrowth returns the growth of demand per second, or 0 if chance explains it. A short window counts only with what
+// exceeds chance, and shows a surge at its first tick.
+func (c *Controller) getGrowth() (growth float64) {
+	f, added := &c.forecast, 0.0
+	for index, amount := range f.recentGrowths {
+		added += amount
+		seconds := float64(index+1) * TickInterval.Seconds()
+		turnover := max(added, 0) + 2*f.releaseRate*seconds // arrivals and departures
+		deviation := math.Sqrt(turnover * c.ledger.GetTypicalRate())
+		growth = max(growth, (added-burstDeviations*deviation)/seconds)
+		if index+1 == surgeEndTicks && added > growthDeviations*deviation {
+			growth = max(growth, added/seconds)
+		}
+	}
+	return growth
+}
+
+// getExpectedSurge returns the rate that the rest of a surge would need, at the lowest renditions that it accepts.
+func (c *Controller) getExpectedSurge() float64 {
+	return c.getGrowth() * max(1-c.forecast.savedShare, 0) * surgeHorizon.Seconds()
+}
