@@ -23,6 +23,14 @@ func ComputeNodeTag(node *topology.Node) Tag { return computeTag(topology.HashSt
 // GetTag returns this relay's Tag.
 func (c *Controller) GetTag() Tag { return ComputeNodeTag(&c.self) }
 
+// findPeer returns a peer that has tag, or nil.
+func (k *cluster) findPeer(tag Tag) *peer {
+	if index := slices.IndexFunc(k.peers, func(p *peer) bool { return computeTag(p.hash) == tag }); index >= 0 {
+		return k.peers[index]
+	}
+	return nil
+}
+
 // drawSpillTarget returns a relay with capacity for a newcomer or nil.
 func (c *Controller) drawSpillTarget(rate float64) *peer {
 	for index := range spillPoolCount {
