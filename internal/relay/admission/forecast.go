@@ -21,8 +21,8 @@ const (
 	// any shorter time.
 	growthDeviations = 2
 	burstDeviations  = 2.5
-	// savedShareWeight is that of one newcomer in forecast.savedShare.
-	savedShareWeight = 1.0 / 32
+	// newcomerWeight is that of the latest newcomer in getStartShare.
+	newcomerWeight = 1.0 / 32
 	// Subscriptions that end are expected back for parentHoldTicks: what a failure frees is not free.
 	parentHoldTicks = int(demandHorizon / TickInterval)
 )
@@ -33,8 +33,8 @@ type forecast struct {
 	spilled, released float64                // since the latest tick
 	releaseRate       float64                // smoothed, per second
 	recentGrowths     [surgeEndTicks]float64 // of demand in the latest ticks, newest first
-	// savedShare of the recent newcomers' requested rates is not needed at the lowest renditions that they accept.
-	savedShare float64
+	// lowestRate and requestedRate are decaying sums over the recent newcomers; see getStartShare.
+	lowestRate, requestedRate float64
 
 	parentRates   [parentHoldTicks]float64 // at the latest ticks
 	position      int
@@ -59,16 +59,26 @@ func (c *Controller) advanceForecast(elapsed time.Duration) {
 	}
 }
 
-// recordLowestRate counts a first attempt into savedShare.
+// recordLowestRate counts a first attempt into getStartShare.
 func (c *Controller) recordLowestRate(n *newcomer) {
 	if n.Rates == nil || n.Waited > 0 {
 		return
 	}
-	savedShare := 0.0
+	f, lowestRate := &c.forecast, n.requestedRate
 	if n.AcceptLower && !c.settings.DisableAdmitLow {
-		savedShare = (n.requestedRate - n.Rates[0]) / max(c.ledger.GetTypicalRate(), n.Rates[0])
+		lowestRate = n.Rates[0]
 	}
-	c.forecast.savedShare += savedShareWeight * (savedShare - c.forecast.savedShare)
+	f.lowestRate = (1-newcomerWeight)*f.lowestRate + lowestRate
+	f.requestedRate = (1-newcomerWeight)*f.requestedRate + n.requestedRate
+}
+
+// getStartShare returns the share of their requested rates that the recent newcomers need at the lowest renditions that
+// they accept.
+func (c *Controller) getStartShare() float64 {
+	if c.forecast.lowestRate <= 0 {
+		return 1
+	}
+	return c.forecast.lowestRate / c.forecast.requestedRate
 }
 
 // getGrowth returns the growth of demand per second, or 0 if chance explains it. A short window counts only with what
@@ -90,5 +100,5 @@ func (c *Controller) getGrowth() (growth float64) {
 
 // getExpectedSurge returns the rate that the rest of a surge would need, at the lowest renditions that it accepts.
 func (c *Controller) getExpectedSurge() float64 {
-	return c.getGrowth() * max(1-c.forecast.savedShare, 0) * surgeHorizon.Seconds()
+	return c.getGrowth() * c.getStartShare() * surgeHorizon.Seconds()
 }
