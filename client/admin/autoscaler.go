@@ -34,11 +34,3 @@ type BootingInstance struct {
 	// Limit is the rate that the instance is expected to admit.
 	Limit float64 `json:"limit"`
 }
-
-// GetNextCapacityIn returns the time until the first booting instance is expected, or 0 only if none is booting.
-func (s AutoscalerStatus) GetNextCapacityIn() time.Duration {
-	if len(s.Booting) == 0 {
-		return 0
-	}
-	return max(s.Booting[0].ReadyIn, time.Millisecond)
-}

@@ -221,13 +221,13 @@ func (t *term) boundIssueTimes(ctx context.Context) {
 }
 
 func (t *term) runMaintenance(ctx context.Context) {
-	var nextCapacityIn time.Duration
+	var booting []autoscale.BootingInstance
 	if t.autoscaler != nil {
-		nextCapacityIn = t.autoscaler.Status().GetNextCapacityIn()
+		booting = t.autoscaler.Status().Booting
 	}
 	queueDelay := t.work.getDelay(classHeartbeat) + t.work.getDelay(classHandshake)
 	t.mutex.Lock()
-	t.tracker.SetNextCapacityIn(nextCapacityIn)
+	t.tracker.SetBooting(booting)
 	t.tracker.SetQueueDelay(queueDelay)
 	maintenance := t.tracker.PlanMaintenance(t.state, t.getElapsed())
 	t.tracker.SumReports()

@@ -36,6 +36,10 @@ type Report struct {
 	QueuedBroadcasters int     `json:"queued_broadcasters,omitempty"`
 	// ServedWait is the age of the viewers' tickets that the relay serves next. It is 0 if it has no queue, or can take no more redirects.
 	ServedWait time.Duration `json:"served_wait,omitempty"`
+	// Waits has the queued viewers that any relay could serve, without those that pass the queue.
+	Waits WaitHistogram `json:"waits,omitempty"`
+	// TurnoverRate is what departures free for them in a second.
+	TurnoverRate int64 `json:"turnover,omitempty"`
 	// UnansweredRate estimates what the viewers would request whose connections this relay closes for lack of CPU or link rate.
 	UnansweredRate float64 `json:"unanswered_rate,omitempty"`
 
@@ -164,15 +168,15 @@ type Loads struct {
 	// Relays lists every usable relay of a small cluster. In a large one it is a
 	// fresh sample: a uniform part, plus some of the receiver's region, of the central tier and of the free cloud relays.
 	Relays              []RelayLoad
-	QueuedRate          float64       // of the whole cluster
-	ReserveUsed, Refill float64       // sums of the Report fields over the whole cluster, the first with DisplacedRate
-	ClusterTime         time.Time     // the median of the relays' clocks of tickets, as of ReceivedAt; zero if unknown
-	FreeCloudCount      int           // cloud relays with free capacity, of which Relays may list only some
-	NextCapacityIn      time.Duration // until the next cloud node is expected; 0 if none is booting
-	ReceivedAt          time.Time     // by the receiver's monotonic clock
+	QueuedRate          float64   // of the whole cluster
+	ReserveUsed, Refill float64   // sums of the Report fields over the whole cluster, the first with DisplacedRate
+	ClusterTime         time.Time // the median of the relays' clocks of tickets, as of ReceivedAt; zero if unknown
+	FreeCloudCount      int       // cloud relays with free capacity, of which Relays may list only some
+	ReceivedAt          time.Time // by the receiver's monotonic clock
 	// UpgradedBefore is a reading of the clock of tickets, or zero. Since then the cluster has had the capacity to upgrade
 	// every viewer. HLS sessions that began before it have their requested rendition, and later ones that of their ticket.
 	UpgradedBefore time.Time
+	Queue          QueueHint
 	CDN            CDNHint
 	SiteLink       SiteLinkHint
 	Health         HealthHint

@@ -46,9 +46,6 @@ func (t *Tracker) MakeActivation(
 // The heartbeat is then answered, and the reply tells the node the present one.
 func IsStaleActivation(err error) bool { return errors.Is(err, state.ErrConflict) }
 
-// SetNextCapacityIn sets topology.Loads.NextCapacityIn of later replies.
-func (t *Tracker) SetNextCapacityIn(delay time.Duration) { t.nextCapacityIn = delay }
-
 // AnswerHeartbeat records the heartbeat of a sender with role, and returns the reply without Checkpoint.
 func (t *Tracker) AnswerHeartbeat(replicated *state.State, role topology.Role, heartbeat *protocol.Heartbeat, now time.Duration) (reply protocol.HeartbeatReply, err error) {
 	reply.Revision, reply.IsAdopting = replicated.Revision, replicated.IsAdopting
@@ -85,7 +82,7 @@ func (t *Tracker) AnswerHeartbeat(replicated *state.State, role topology.Role, h
 			reply.Audiences = t.countViewers(heartbeat.Report.CountedStreams)
 			reply.Loads = t.SampleLoads(node.Region)
 			reply.Loads.Health = t.assessment.GetHint(&node.Node)
-			reply.Loads.NextCapacityIn, reply.Loads.ClusterTime = t.nextCapacityIn, t.GetClusterTime(now)
+			reply.Loads.Queue.Boots, reply.Loads.ClusterTime = t.boots, t.GetClusterTime(now)
 		}
 	}
 	if authorityError != nil {

@@ -23,6 +23,7 @@ const (
 type loadIndex struct {
 	all, central, freeCloud         []*Session
 	cdn                             topology.CDNHint
+	queue                           topology.QueueHint
 	siteLink                        topology.SiteLinkHint
 	regions                         map[string][]*Session
 	queuedRate, reserveUsed, refill float64
@@ -47,6 +48,7 @@ func (t *Tracker) indexLoads(nodes []*state.Node, now time.Duration) {
 		}
 		index.queuedRate += session.Report.QueuedRate
 		index.upgradedBefore = max(index.upgradedBefore, session.Report.UpgradedBefore)
+		index.queue.Add(&session.Report)
 		upgrades.add(&session.Report)
 		if node.State != topology.StateActive || session.Report.Sealed {
 			continue
@@ -101,7 +103,7 @@ func newRelayLoad(nodeID string, report *topology.Report) relayLoad {
 	}
 }
 
-// SampleLoads returns a fresh sample for a relay of region, without NextCapacityIn.
+// SampleLoads returns a fresh sample for a relay of region, without the boots.
 func (t *Tracker) SampleLoads(region string) *protocol.Loads {
 	sample := t.loads.all
 	if len(sample) > MaxSampleSize {
@@ -114,7 +116,7 @@ func (t *Tracker) SampleLoads(region string) *protocol.Loads {
 	loads := &protocol.Loads{
 		NodeIDs: make([]string, len(sample)), Rates: make([][4]int64, len(sample)), QueuedRate: int64(t.loads.queuedRate),
 		FreeCloudCount: len(t.loads.freeCloud), ReserveUsed: int64(t.loads.reserveUsed), Refill: int64(t.loads.refill),
-		UpgradedBefore: t.loads.upgradedBefore, CDN: t.loads.cdn, SiteLink: t.loads.siteLink,
+		UpgradedBefore: t.loads.upgradedBefore, CDN: t.loads.cdn, SiteLink: t.loads.siteLink, Queue: t.loads.queue,
 	}
 	for index, session := range sample {
 		loads.NodeIDs[index], loads.Rates[index] = session.load.nodeID, session.load.rates

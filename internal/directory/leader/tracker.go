@@ -143,7 +143,7 @@ type Tracker struct {
 	inputlessShows    map[int][]string     // by shard; replaced by PlanShows
 	eventSaver        eventSaver
 	deltas            deltaCache
-	nextCapacityIn    time.Duration
+	boots             []topology.Boot
 	queueDelay        time.Duration
 }
 

@@ -119,18 +119,19 @@ type HeartbeatReply struct {
 
 // Loads is the wire form of topology.Loads. Rates are rounded down.
 type Loads struct {
-	NodeIDs        []string      `json:"nodes"`
-	Rates          [][4]int64    `json:"rates"` // Free, ReserveFree, Spare and Refill, by index of NodeIDs
-	QueuedRate     int64         `json:"queued"`
-	ReserveUsed    int64         `json:"reserve_used,omitempty"`
-	Refill         int64         `json:"refill,omitempty"`
-	ClusterTime    int64         `json:"cluster_time,omitempty"`    // Unix milliseconds
-	UpgradedBefore int64         `json:"upgraded_before,omitempty"` // likewise
-	FreeCloudCount int           `json:"free_cloud,omitempty"`
-	NextCapacityIn time.Duration `json:"next_capacity"`
+	NodeIDs        []string   `json:"nodes"`
+	Rates          [][4]int64 `json:"rates"` // Free, ReserveFree, Spare and Refill, by index of NodeIDs
+	QueuedRate     int64      `json:"queued"`
+	ReserveUsed    int64      `json:"reserve_used,omitempty"`
+	Refill         int64      `json:"refill,omitempty"`
+	ClusterTime    int64      `json:"cluster_time,omitempty"`    // Unix milliseconds
+	UpgradedBefore int64      `json:"upgraded_before,omitempty"` // likewise
+	FreeCloudCount int        `json:"free_cloud,omitempty"`
 
 	// ServedWaits has Report.ServedWait in whole seconds, rounded up, by index of NodeIDs. It is absent if all are 0.
 	ServedWaits []int `json:"served_waits,omitempty"`
+
+	Queue topology.QueueHint `json:"queue,omitzero"`
 
 	CDN topology.CDNHint `json:"cdn,omitzero"`
 
@@ -142,7 +143,7 @@ type Loads struct {
 func (l *Loads) Expand(receivedAt time.Time) *topology.Loads {
 	loads := &topology.Loads{
 		Relays:     make([]topology.RelayLoad, min(len(l.NodeIDs), len(l.Rates))),
-		QueuedRate: float64(l.QueuedRate), FreeCloudCount: l.FreeCloudCount, NextCapacityIn: l.NextCapacityIn, ReceivedAt: receivedAt,
+		QueuedRate: float64(l.QueuedRate), FreeCloudCount: l.FreeCloudCount, Queue: l.Queue, ReceivedAt: receivedAt,
 		ReserveUsed: float64(l.ReserveUsed), Refill: float64(l.Refill), CDN: l.CDN, SiteLink: l.SiteLink,
 		Health: l.Health,
 	}

@@ -179,6 +179,7 @@ func (c *Controller) Tick(now time.Time, evidence *ledger.Evidence) ledger.Estim
 	c.tickets.advance(now)
 	c.advanceForecast(elapsed)
 	c.renewHolds()
+	c.observeFreeRate()
 	c.queue.allStreams.setMinimumWait(c.getSupply(ledger.PriorityCrowd))
 	c.queue.smallStreams.setMinimumWait(c.getSupply(ledger.PriorityNewcomer))
 	return estimates
@@ -207,6 +208,7 @@ func (c *Controller) FillReport(report *topology.Report) {
 	report.Broadcasters = c.ledger.GetTotal(ledger.KindSeller).Count
 	report.Encoders = c.ledger.GetTotal(ledger.KindEncoder).Count
 	report.QueuedRate, report.UnansweredRate = c.queue.total.rate, c.getUnansweredRate()
+	report.Waits, report.TurnoverRate = c.queue.computeWaits(), int64(c.forecast.turnoverRate)
 	report.QueuedViewers, report.QueuedBroadcasters = c.queue.total.viewerCount, c.queue.total.broadcasterCount
 	if !c.cluster.upgradedBefore.IsZero() {
 		report.UpgradedBefore = c.cluster.upgradedBefore.UnixMilli()
@@ -227,7 +229,7 @@ func (c *Controller) FillReport(report *topology.Report) {
 	report.Refill = max(c.getFree(ledger.PriorityBalance)-viewers.LoweredRate, 0)
 	report.Spare = min(max(c.getFree(ledger.PriorityUpgrade)-viewers.Deficit, 0), report.Free)
 	if c.ledger.GetRedirectRate() >= minTransferCount {
-		report.ServedWait = c.findServedWait(spareRetryRate)
+		report.ServedWait = c.findServedWait()
 	}
 }
 

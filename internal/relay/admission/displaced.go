@@ -120,7 +120,7 @@ func (c *Controller) screenInLargeLoss(
 // fill together, so a search that has failed at them returns to the margin of an edge.
 func (c *Controller) drawSurvivor(client *Client, rate float64) *peer {
 	isAlive := func(p *peer) bool { return computeTag(p.hash) != client.Previous && !c.isUnusable(p) }
-	hasCapacity := func(p *peer) bool { return isAlive(p) && p.reserveFree >= rate }
+	hasCapacity := func(p *peer) bool { return isAlive(p) && p.resumeFree >= rate }
 	left := c.cluster.findPeer(client.Previous)
 	survivor := c.cluster.resume.drawBest(c.random, func(p *peer) int {
 		switch {

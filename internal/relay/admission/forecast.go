@@ -35,6 +35,8 @@ type forecast struct {
 	recentGrowths     [surgeEndTicks]float64 // of demand in the latest ticks, newest first
 	// lowestRate and requestedRate are decaying sums over the recent newcomers; see getStartShare.
 	lowestRate, requestedRate float64
+	// passed is the part of released that has gone to viewers that pass the queue, and turnoverRate the smoothed rest.
+	passed, turnoverRate float64
 
 	parentRates   [parentHoldTicks]float64 // at the latest ticks
 	position      int
@@ -47,9 +49,14 @@ func (c *Controller) advanceForecast(elapsed time.Duration) {
 	copy(f.recentGrowths[1:], f.recentGrowths[:])
 	f.recentGrowths[0] = demand - f.lastDemand + f.spilled
 	f.releaseRate += ledger.GetSmoothingWeight(elapsed, rateSmoothing) * (f.released/elapsed.Seconds() - f.releaseRate)
-	c.observeService(elapsed)
+	turnover := 0.0
+	if c.health.monitor.IsSteady(c.tickedAt) { // or the viewers have only left for other relays
+		turnover = f.released - f.passed
+	}
+	f.turnoverRate += ledger.GetSmoothingWeight(elapsed, rateSmoothing) * (turnover/elapsed.Seconds() - f.turnoverRate)
+	c.queue.turnover.observe(elapsed, &c.cluster.queue, c.ledger.GetTypicalRate())
 	f.lastDemand = demand
-	f.spilled, f.released = 0, 0
+	f.spilled, f.released, f.passed = 0, 0, 0
 
 	f.position = (f.position + 1) % parentHoldTicks
 	f.parentRates[f.position] = c.ledger.GetTotal(ledger.KindSubscriptions).Rate
