@@ -11,6 +11,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/healthscore"
 	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 	"github.com/vokalo-live/vokalo/internal/sitelink"
+	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -67,6 +68,8 @@ type Controller struct {
 	accepting bool
 	sealed    bool // the relay is empty, and admits nothing again
 	tickedAt  time.Time
+	// unreachableAt is when a native viewer was last closed as unreachable.
+	unreachableAt time.Time
 
 	resumeCount       int     // see topology.Report
 	uncleanExitCredit float64 // the rate of the unreachable viewers that need no hold
@@ -121,11 +124,13 @@ func (c *Controller) SetAccepting(accepting bool) {
 }
 
 // Seal closes the relay for good if it has no client, and reports whether this call did so.
-// Every client has an entry before it attaches, so none can attach afterwards.
+// Every client has an entry before it attaches, so none can attach afterwards. A viewer whose acknowledgements are
+// lost may have been receiving until it was closed, so it counts until its own timeout.
 func (c *Controller) Seal() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.sealed || c.countClients() > 0 {
+	mayHaveViewer := !c.unreachableAt.IsZero() && c.tickedAt.Sub(c.unreachableAt) <= timing.ViewerSilenceTimeout
+	if c.sealed || c.countClients() > 0 || mayHaveViewer {
 		return false
 	}
 	c.sealed, c.accepting = true, false

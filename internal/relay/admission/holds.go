@@ -63,6 +63,9 @@ func (c *Controller) renewDemandHold() {
 func (c *Controller) HoldForResume(viewer *ledger.Entry) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if viewer.Kind == ledger.KindViewer {
+		c.unreachableAt = c.tickedAt
+	}
 	if viewer.AskedAt.IsZero() {
 		c.uncleanExitCredit -= uncleanExitShare * viewer.Rate // its own release earns none
 	}

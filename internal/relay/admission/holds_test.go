@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/relay/ledger"
+	"github.com/vokalo-live/vokalo/internal/timing"
 )
 
 func TestUpgradesWaitThroughAPauseOfASurgeButNotAfterItsEnd(t *testing.T) {
@@ -71,5 +72,20 @@ func TestOnlyOfflineViewersBeyondTheUsualShareAreHeld(t *testing.T) {
 	minHeld := 1000*rate - uncleanExitBurstShare*relay.cluster.reserveShare*testRate
 	if held := relay.SumHolds(ledger.HoldOfflineViewers); held < minHeld {
 		t.Errorf("%.0f is held after an outage, expected at least %.0f", held, minHeld)
+	}
+}
+
+func TestSealWaitsUntilAnUnreachableViewerHasTimedOut(t *testing.T) {
+	c := newTestCluster(1, 1)
+	relay := c.relays["edge-0"]
+	entry := relay.Open(c.now, "star", ledger.Cost{Kind: ledger.KindViewer, Rate: testRates[0]})
+	relay.HoldForResume(entry)
+	relay.Release(entry)
+	closedAt := c.now
+	for !relay.Seal() && c.now.Sub(closedAt) < time.Minute {
+		c.tick()
+	}
+	if delay := c.now.Sub(closedAt); delay != timing.ViewerSilenceTimeout+TickInterval {
+		t.Errorf("the relay sealed after %v, expected the first tick after %v", delay, timing.ViewerSilenceTimeout)
 	}
 }
