@@ -15,7 +15,6 @@ type knownIssue struct {
 }
 
 var knownIssues = []knownIssue{
-	{scenarioName: "churn", checkName: "queue_order", maxCount: 1},
 	// Only the most watched stream is judged in these windows.
 	{scenarioName: "slow-link", checkName: "deadline", windowPrefix: "site egress", maxCount: math.MaxInt},
 }
@@ -38,7 +37,7 @@ func (k knownIssue) excuse(original check, logf func(format string, arguments ..
 func TestKnownIssuesExcuseOnlyPromises3And4(t *testing.T) {
 	for _, issue := range knownIssues {
 		_, isScenario := scenarios[issue.scenarioName]
-		if !isScenario || !slices.Contains([]string{"deadline", "hls_deadline", "displacement", "queue_order"}, issue.checkName) {
+		if !isScenario || !slices.Contains([]string{"deadline", "hls_deadline", "displacement"}, issue.checkName) {
 			t.Errorf("%+v names no scenario, or a check that is never an expected failure", issue)
 		}
 	}

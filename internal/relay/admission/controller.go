@@ -184,9 +184,7 @@ func (c *Controller) Tick(now time.Time, evidence *ledger.Evidence) ledger.Estim
 	c.tickets.advance(now)
 	c.advanceForecast(elapsed)
 	c.renewHolds()
-	c.observeFreeRate()
-	c.queue.allStreams.setMinimumWait(c.getSupply(ledger.PriorityCrowd))
-	c.queue.smallStreams.setMinimumWait(c.getSupply(ledger.PriorityNewcomer))
+	c.setMinimumWaits()
 	return estimates
 }
 

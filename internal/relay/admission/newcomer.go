@@ -39,8 +39,7 @@ func (c *Controller) admitNewViewer(now time.Time, request *ViewerRequest) Decis
 	if target := c.selectGatherTarget(&n); target != nil {
 		return Decision{Action: Redirect, URL: target.PublicURL}
 	}
-	n.priority, n.hasReachedMinimumWait = c.checkQueueOrder(&n)
-	n.isPassing = n.priority == ledger.PriorityNewcomer && c.popularity.hasDominantStream()
+	c.checkQueueOrder(&n)
 	if decision, fits := c.reserveCapacity(now, &n); fits {
 		return decision
 	}
@@ -81,11 +80,13 @@ func (c *Controller) recordArrival(n *newcomer) {
 }
 
 // checkQueueOrder lets the viewers of other streams pass those of dominant streams, with a little capacity of their own.
-func (c *Controller) checkQueueOrder(n *newcomer) (priority ledger.Priority, hasReachedMinimumWait bool) {
-	if c.popularity.isDominant(n.streamHash) {
-		return ledger.PriorityCrowd, c.queue.allStreams.hasWaitedEnough(n.Waited)
+func (c *Controller) checkQueueOrder(n *newcomer) {
+	order := &c.queue.allStreams
+	n.priority = ledger.PriorityCrowd
+	if !c.popularity.isDominant(n.streamHash) {
+		order, n.priority, n.isPassing = &c.queue.smallStreams, ledger.PriorityNewcomer, c.popularity.hasDominantStream()
 	}
-	return ledger.PriorityNewcomer, c.queue.smallStreams.hasWaitedEnough(n.Waited)
+	n.hasReachedMinimumWait = order.hasWaitedEnough(n.Waited, c.isOvertaking(n))
 }
 
 // reserveCapacity returns an Admit or Subscribe decision if the viewer fits at this relay.

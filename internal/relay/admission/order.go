@@ -89,10 +89,17 @@ func (c *Controller) isOvertaking(n *newcomer) bool {
 
 // getOlderTicketsHold returns the rate that a ticket which is overtaking must leave free.
 func (c *Controller) getOlderTicketsHold() float64 {
-	return max(c.getFree(ledger.PriorityCrowd)-slices.Min(c.queue.recentFreeRates[:]), 0)
+	return max(c.getFree(ledger.PriorityCrowd)-max(slices.Min(c.queue.recentFreeRates[:]), 0), 0)
 }
 
-// observeFreeRate must be called at each tick.
+// setMinimumWaits must be called at each tick. Tickets that are overtaking compete for less capacity than the others.
+func (c *Controller) setMinimumWaits() {
+	c.observeFreeRate()
+	overtakingSupply := max(c.getFree(ledger.PriorityCrowd)-c.getOlderTicketsHold(), 0)
+	c.queue.allStreams.setMinimumWait(c.getSupply(ledger.PriorityCrowd), overtakingSupply)
+	c.queue.smallStreams.setMinimumWait(c.getSupply(ledger.PriorityNewcomer), overtakingSupply)
+}
+
 func (c *Controller) observeFreeRate() {
 	rates := c.queue.recentFreeRates[:]
 	copy(rates[1:], rates)

@@ -66,19 +66,23 @@ type queue struct {
 // waitOrder serves the oldest requests first, by a minimum waiting time.
 type waitOrder struct {
 	// arrivals is the smoothed cost per second of punctual requests, by how long they have waited.
-	arrivals      [topology.WaitBucketCount]float64
-	minimumBucket int
+	arrivals [topology.WaitBucketCount]float64
+	// overtakingBucket replaces minimumBucket for a ticket that is overtaking older ones at other relays.
+	minimumBucket, overtakingBucket int
 }
 
 func (q *waitOrder) recordArrival(waited time.Duration, cost float64) {
 	q.arrivals[topology.GetWaitBucket(waited)] += cost / rateSmoothing.Seconds()
 }
 
-func (q *waitOrder) hasWaitedEnough(waited time.Duration) bool {
-	return topology.GetWaitBucket(waited) >= q.minimumBucket
+func (q *waitOrder) hasWaitedEnough(waited time.Duration, isOvertaking bool) bool {
+	bucket := topology.GetWaitBucket(waited)
+	return bucket >= q.minimumBucket && (!isOvertaking || bucket >= q.overtakingBucket)
 }
 
-func (q *waitOrder) setMinimumWait(supply float64) { q.minimumBucket = q.findBucket(supply) }
+func (q *waitOrder) setMinimumWait(supply, overtakingSupply float64) {
+	q.minimumBucket, q.overtakingBucket = q.findBucket(supply), q.findBucket(overtakingSupply)
+}
 
 // findBucket returns the longest wait at which the older requests alone would use supply, a rate per second.
 func (q *waitOrder) findBucket(supply float64) (bucket int) {
