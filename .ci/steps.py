@@ -51,6 +51,7 @@ STEPS = [
     make_scenario_step("ladders"),
     make_scenario_step("growth"),
     make_scenario_step("deletion"),
+    make_scenario_step("archive"),
     make_scenario_step("drains"),
     make_scenario_step("restore"),
     make_scenario_step("regions"),

@@ -61,7 +61,9 @@ func (s *hlsSession) fetchVideoSegment(ctx context.Context, playlistURL *url.URL
 		return status
 	}
 	payload, name := s.position.partPayload, path.Base(entry.uri)
-	if len(entry.parts) == 0 && !entry.isGap {
+	if entry.isGap {
+		payload = nil // the player may have its first parts from another holder
+	} else if len(entry.parts) == 0 {
 		if status, payload, _ = s.fetchResource(ctx, playlistURL, entry.uri); status != http.StatusOK {
 			return status
 		}
