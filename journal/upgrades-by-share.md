@@ -26,7 +26,17 @@ The simulator with one client in 4, whole segments and a divisor of 8, on seeds 
 | For 24 s | 0.924, 0.934, 0.938 | 0.7, 1.1, 1.3 | No; see below |
 | For 24 s, with growth either significant and whole, or 0 | 0.921, 0.931, 0.933 | 0.9, 0.9, 0.9 | With 22 s |
 
-`push-surge` went from a reach of 0.949 and 0.941, which fails, to 0.955 and 0.972. `flash-sale-small` kept its goodput of 0.988, and its reach rose from 0.952 to 0.956.
+Against 0.923, 0.932 and 0.931 on 6f13cab7, three more were tried, each by itself:
+
+| Change | Goodput | Kept |
+| --- | --- | --- |
+| HLS sessions get twice their share of the free capacity | 0.926, 0.935, 0.933 | Yes |
+| Moves use 1.3 of a relay's share of the spare capacity, not 0.9 | 0.926, 0.933, 0.934 | No. It gains only because a third of this small fleet has nobody to move |
+| A hold of 20 s | 0.923, 0.931, 0.936 | No |
+
+With real processes on 32 AMD EPYC cores, before those three, `browser-crowd` passed with 0.931 on seeds 302 and 1 and a wait p99 of 0.91 s, and `push-surge` with a reach of 0.964 and 0.984.
+
+In the simulator `push-surge` went from a reach of 0.949 and 0.941, which fails, to 0.955 and 0.972. `flash-sale-small` kept its goodput of 0.988, and its reach rose from 0.952 to 0.956.
 
 ## Wrong guesses
 

@@ -211,7 +211,7 @@ func TestUpgradeTimeAdvancesByTheShareThatFits(t *testing.T) {
 		{upgradeFree: 175, expected: oldest + 23000},
 	} {
 		f.report = topology.Report{
-			Deficit: 200, Refill: 50, UpgradeFree: test.upgradeFree, QueuedRate: test.queuedRate,
+			Deficit: 400, Refill: 50, UpgradeFree: test.upgradeFree, QueuedRate: test.queuedRate,
 			UpgradeBacklog: &topology.UpgradeBacklog{
 				GrantedRate: test.grantedRate, WaitingRate: 100 - test.grantedRate, StartTimes: startTimes,
 			},

@@ -12,6 +12,9 @@ const (
 	surgeTime = 12 * time.Second
 	// By minUpgradeAge after that, the relays' reports leave out the capacity that they hold for it.
 	minUpgradeAge = 3 * time.Second
+	// A grant takes effect after about 3 s, and a native upgrade at once. So HLS sessions are granted grantFactor times
+	// their share of the free capacity.
+	grantFactor = 2
 	// protocol.Loads.UpgradedBefore is searched in steps of upgradeTimeStep, at most maxUpgradeStepCount back.
 	upgradeTimeStep     = 10 * time.Millisecond
 	maxUpgradeStepCount = 1 << 22
@@ -48,7 +51,8 @@ func (d *upgradeDemand) advanceUpgradeTime(index *loadIndex, clusterTime int64) 
 	if index.refill >= d.deficit+committed+index.domainReserve {
 		upgradedBefore = max(upgradedBefore, clusterTime-surgeTime.Milliseconds())
 	}
-	grantedRate := (d.free - committed) / d.deficit * d.sumRateBefore(clusterTime)
+	grantedShare := min(grantFactor*d.sumRateBefore(clusterTime)/d.deficit, 1)
+	grantedRate := grantedShare * (d.free - committed)
 	if grantedRate <= d.sumRateBefore(upgradedBefore) {
 		return upgradedBefore
 	}
