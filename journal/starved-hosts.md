@@ -31,6 +31,12 @@ reach that point, and what counts is how much of a host the laboratory needs.
 On a full host, a relay took its present use for its whole supply. It then exceeded the limit of 88% by definition, shed a fifth, used less, and shed again. Two edges began that with write lags of 0.3 and 0.6 s; the handoffs
 saturated the host, and all four were empty 6 s later. The supply is now at least the use divided by 0.85, which stops newcomers and moves nobody. A relay that is late, or gets 14% less than it needs, sheds as before.
 
+## A backlog passed for a shortage
+
+In the fourth run's rehearsal, the site delivered segments late and in bursts. Eleven relays, most of them on hosts with 20 to 45% of steal time, then shed viewers for a fallen CPU supply, with write lags of 1.3 to 2.8 s, while
+their hosts had cores idle and the edges used more CPU than usual. A relay that sends its reserved rate is catching up, whatever its lag, so that is now no shortage. This delays no real verdict: a lag of 1.25 s
+on a full link takes a quarter of a second without sending, a third of the window. The rule has a unit test; the sent rates of that run were not recorded.
+
 ## Neighbours
 
 A relay that has just shed viewers has the most free capacity, so it drew the handoffs of the others on its host. `relay.rack` now defaults to the advertised host, and a handoff for overload tries that rack last.

@@ -124,6 +124,7 @@ type Ledger struct {
 	link      *linkEstimator
 	resources *resource.Model
 	intake    intakeMeter
+	egress    egressMeter
 	// coreLimit is that of the process and its children together.
 	coreLimit float64
 	// typical is the moving average of what recent viewers requested. typicalRate is 0 until one has.
