@@ -209,3 +209,13 @@ and each host writes to its memory before the start. On a new host that took 5.6
 2. Are 98% admitted within 55 s of the opening, and at their rendition within 85 s?
 
 The rehearsal is `full-scale-tenth.yaml` on 13 hosts. It needs about 26 cores in its surge, and answers the second question for its own size.
+
+### Rehearsal
+
+Seed 2861 was valid, with nothing excused, although 3 of the 10 edge hosts lost a quarter of their CPU for 10 s. **It failed through my layout:** both halls and the directory shared one host, which the hypervisor
+held at 3.4 of its 8 cores throughout. Segments left the site up to 4 s late, 1.52 million were missed, and repair never caught up under load. My script's timeout then ended the read-back, so storage was not judged. It cost 17 core-hours.
+
+98% were admitted 51 s after the opening and first had their rendition after 78 s. A cloud relay was 90% reserved 4.4 s after its boot at the median, and the cloud cost 2,856 of 3,000 node-seconds.
+An edge host needed 2.0 cores, where the earlier runs' needed 3.2 to 4.0.
+
+So a host is safe below about 3 cores. The full run keeps 100 hosts for edges and viewers, and spreads the site: 5 for the directory, 12 for origins, 16 for central relays and 8 for sellers. No host is selected.

@@ -30,6 +30,7 @@ reach that point, and what counts is how much of a host the laboratory needs.
 
 On a full host, a relay took its present use for its whole supply. It then exceeded the limit of 88% by definition, shed a fifth, used less, and shed again. Two edges began that with write lags of 0.3 and 0.6 s; the handoffs
 saturated the host, and all four were empty 6 s later. The supply is now at least the use divided by 0.85, which stops newcomers and moves nobody. A relay that is late, or gets 14% less than it needs, sheds as before.
+The emulation could not measure the gain. Near the limit, the machine's other work decided each run: of two pairs, the old and the new rule each passed one.
 
 ## A backlog passed for a shortage
 
