@@ -43,7 +43,10 @@ func measureList(ctx context.Context, c *cluster.Cluster) (failure error) {
 	if err != nil {
 		return err
 	}
-	for _, query := range []admin.StreamQuery{{ByViewers: true, Limit: 50}, {ByViewers: true, Limit: *showCount}} {
+	for _, query := range []admin.StreamQuery{
+		{ByViewers: true, Limit: 50, OmitsHolders: true}, {ByViewers: true, Limit: *showCount, OmitsHolders: true},
+		{ByViewers: true, Limit: *showCount}, // for comparison: a feed needs no holders
+	} {
 		var durations, headDurations []time.Duration
 		for _, url := range c.ListAdminURLs() {
 			reader := admin.NewClient([]string{url}, token)
@@ -61,10 +64,10 @@ func measureList(ctx context.Context, c *cluster.Cluster) (failure error) {
 			}
 		}
 		slowest := findPercentile(durations, 100)
-		fmt.Printf("list of the %d most watched of %d shows: median %v, slowest of %d %v; to its first byte %v and %v\n",
-			query.Limit, *showCount, findPercentile(durations, 50), len(durations), slowest,
+		fmt.Printf("list of %d of %d shows, holders %t: median %v, slowest of %d %v; first byte %v and %v\n",
+			query.Limit, *showCount, !query.OmitsHolders, findPercentile(durations, 50), len(durations), slowest,
 			findPercentile(headDurations, 50), findPercentile(headDurations, 100))
-		if slowest > maxListTime {
+		if slowest > maxListTime && query.OmitsHolders {
 			failure = errors.Join(failure, fmt.Errorf("a list of %d took over %v", query.Limit, maxListTime))
 		}
 	}

@@ -94,11 +94,16 @@ type StreamQuery struct {
 	ByViewers bool
 	After     string // StreamPage.Next of the previous page
 	Limit     int
+	// OmitsHolders leaves Stream.Holders empty, which halves the time of a long list.
+	OmitsHolders bool
 }
 
 // QueryStreams returns one page of the streams that match query.
 func (c *Client) QueryStreams(ctx context.Context, query StreamQuery) (StreamPage, error) {
 	values := url.Values{"search": {query.Search}, "after": {query.After}, "limit": {strconv.Itoa(query.Limit)}}
+	if query.OmitsHolders {
+		values.Set("holders", "false")
+	}
 	if query.ByViewers {
 		values.Set("order", "viewers")
 	}

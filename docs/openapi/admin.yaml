@@ -175,6 +175,10 @@ paths:
           in: query
           schema: {type: string}
           description: The previous page's next; not with order=viewers
+        - name: holders
+          in: query
+          schema: {type: boolean, default: true}
+          description: false leaves the holders empty, which a feed does not need
         - name: search
           in: query
           schema: {type: string}

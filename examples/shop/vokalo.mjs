@@ -69,7 +69,7 @@ async function callAdmin(path, token, body) {
  * @returns {Promise<{name: string, viewer_count: number}[]>}
  */
 export async function listLiveStreams(limit) {
-  const { streams } = await callAdmin(`/v1/streams?order=viewers&limit=${limit}`, readToken);
+  const { streams } = await callAdmin(`/v1/streams?order=viewers&holders=false&limit=${limit}`, readToken);
   return streams.filter((/** @type {{open: boolean}} */ stream) => stream.open);
 }
 

@@ -234,6 +234,12 @@ func callOperations(operator *caller, c *cluster.Cluster) {
 		summary, err := c.Admin.GetExperience(t.Context(), 0)
 		return err == nil && len(summary.Streams) > 0
 	})
+	for query, hasHolders := range map[string]bool{"search=shop": true, "search=shop&holders=false": false} {
+		page := decodeAnswer[admin.StreamPage](t, operator.callOperation("listStreams", input{query: query}))
+		if len(page.Streams) != 1 || hasHolders != (len(page.Streams[0].Holders) > 0) {
+			t.Errorf("%s: got %+v", query, page)
+		}
+	}
 	for id := range strings.FieldsSeq(`getStatus listIncidents getHistory getReplica getRequestId getExperience listNodes
 		getNode listStreams getStream listStreamRelays getStreamExperience listRecordings getPolicy getTrust getShards
 		listSales getDashboard removeSale endStream`) {
