@@ -88,6 +88,9 @@ func (c *Collector) CountReports() (usedCount, droppedCount uint64) {
 	return c.usedCount, c.droppedCount.Load()
 }
 
+// DropReport counts a report that is not used.
+func (c *Collector) DropReport() { c.droppedCount.Add(1) }
+
 // AddReport counts report, unless it exceeds a limit.
 func (c *Collector) AddReport(now time.Time, viewer Viewer, report Report) {
 	isDue := false
@@ -97,7 +100,7 @@ func (c *Collector) AddReport(now time.Time, viewer Viewer, report Report) {
 		}
 	})
 	if !isDue {
-		c.droppedCount.Add(1)
+		c.DropReport()
 		return
 	}
 	c.countReport(viewer, &report)
@@ -185,7 +188,7 @@ func (c *Collector) chargeViewer(viewer Viewer) bool {
 
 func (c *Collector) countReport(viewer Viewer, report *Report) {
 	if !c.chargeViewer(viewer) {
-		c.droppedCount.Add(1)
+		c.DropReport()
 		return
 	}
 	c.mutex.Lock()

@@ -18,7 +18,7 @@ const maxReplayShare = 0.25
 // addPlaybackRoutes serves replay, pictures, discovery and HEAD requests.
 func (r *relay) addPlaybackRoutes(mux routing.Registrar, keys *auth.Keys) {
 	(&discovery.Server{Self: r.self, GetView: r.directory.GetView, CheckReadiness: r.checkReadiness}).AddRoutes(mux)
-	mux.HandleFunc("POST "+streamPathPrefix+"{stream}/"+reportsName, refuseReport)
+	mux.HandleFunc("POST "+streamPathPrefix+"{stream}/"+reportsName, r.dropReport)
 	addHeadRoutes(mux, r.Edge.CheckAccess)
 	options := replay.Options{
 		NodeID: r.self.ID, PublicURL: r.self.PublicURL, Keys: keys, GetView: r.directory.GetView,

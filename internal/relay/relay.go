@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/budget"
@@ -45,13 +46,14 @@ const spareDescriptorShare = 0.02
 // relay gives the wired cores their sockets, goroutines and clock.
 type relay struct {
 	*wiring.Relay
-	self      topology.Node
-	logger    *slog.Logger
-	directory *agent.Agent
-	gateway   *gateway.Gateway
-	public    *httpserver.PublicServer
-	replay    *replay.Server
-	reports   *experience.Collector
+	self          topology.Node
+	logger        *slog.Logger
+	directory     *agent.Agent
+	gateway       *gateway.Gateway
+	public        *httpserver.PublicServer
+	replay        *replay.Server
+	reports       *experience.Collector
+	reportLimiter *rate.Limiter
 
 	encoders     *encoder.Adapter
 	whip         *whip.Server

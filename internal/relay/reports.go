@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
 
 	"github.com/vokalo-live/vokalo/internal/experience"
 	"github.com/vokalo-live/vokalo/internal/relay/delivery"
@@ -25,6 +26,10 @@ const (
 	reportsName      = "reports"
 	cmcdParameter    = "CMCD="
 	cmcdFieldPrefix  = "cmcd-"
+	// Reports a second that need no turn in the budget of clients that are not admitted, in all and for each admitted
+	// one. A viewer that swipes sends one for each show.
+	baseReportRate   = 100
+	clientReportRate = 0.25
 )
 
 var reportResponse = &delivery.Response{Status: http.StatusNoContent, Header: []delivery.Field{delivery.AllowAnyOrigin}}
@@ -34,6 +39,7 @@ func (r *relay) startReports(ctx context.Context, registerer prometheus.Register
 	r.reports = experience.NewCollector(func(stream string) bool {
 		return r.Upstream.Table.PeekStatus(stream).State > wire.StateUnknown
 	})
+	r.reportLimiter = rate.NewLimiter(baseReportRate, baseReportRate)
 	for index, outcome := range []string{"used", "dropped"} {
 		promauto.With(registerer).NewCounterFunc(prometheus.CounterOpts{
 			Name: "vokalo_relay_viewer_reports_total", Help: "Viewers' reports, also those made from CMCD.",
@@ -51,6 +57,10 @@ func (r *relay) startReports(ctx context.Context, registerer prometheus.Register
 				return
 			case <-time.After(delay):
 			}
+			_, clientCount := r.Admission.GetIntakeHeadroom()
+			limit := baseReportRate + clientReportRate*float64(clientCount)
+			r.reportLimiter.SetLimit(rate.Limit(limit))
+			r.reportLimiter.SetBurst(int(limit))
 			if summary := r.reports.FinishPeriod(region); summary != nil {
 				r.directory.SendExperience(ctx, summary, experience.SummaryInterval)
 			}
@@ -68,8 +78,8 @@ func (r *relay) serveReport(x *delivery.Exchange) bool {
 		return false
 	}
 	stream, report, err := parseReport(x.Target)
-	if stream == "" || err != nil {
-		return false // refuseReport answers, within the budget for refusals
+	if stream == "" || err != nil || !r.reportLimiter.Allow() {
+		return false // dropReport answers, in its turn
 	}
 	r.reports.AddReport(x.GetWorker().Now(), experience.Viewer{Stream: stream, Address: x.GetPeer()}, report)
 	x.Respond(reportResponse, delivery.ClassBackground)
@@ -87,12 +97,15 @@ func parseReport(target string) (stream string, report experience.Report, err er
 	return stream, report, cmp.Or(segment.ValidateStreamName(stream), err)
 }
 
-func refuseReport(w http.ResponseWriter, request *http.Request) {
-	refusal := wire.Refusal{Code: wire.CodeBadRequest, Message: "the path must have no escapes"}
-	if _, _, err := parseReport(request.RequestURI); err != nil {
-		refusal.Message = err.Error()
+// dropReport answers a report that serveReport has not taken.
+func (r *relay) dropReport(w http.ResponseWriter, request *http.Request) {
+	_, err := experience.ParseReport(request.URL.RawQuery)
+	if err = cmp.Or(segment.ValidateStreamName(request.PathValue("stream")), err); err != nil {
+		(&wire.Refusal{Code: wire.CodeBadRequest, Message: err.Error()}).WriteResponse(w)
+		return
 	}
-	refusal.WriteResponse(w)
+	r.reports.DropReport()
+	w.WriteHeader(http.StatusNoContent)
 }
 
 // addCMCD takes only that of a session's own requests. A CDN forwards those of a few of its viewers.

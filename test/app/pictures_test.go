@@ -68,7 +68,11 @@ func TestPicturesFollowPolicyCutAndDeletion(t *testing.T) {
 	// A recording's picture is that of the requested time.
 	replayToken := signToken(t, c, auth.ScopeReplay, "shop")
 	showURL := streamURL + "recordings/" + replayToken + "/latest/thumbnail.jpg"
-	firstSeconds, start := readClock(t, requireStatus(t, showURL, http.StatusOK))
+	first := requireStatus(t, showURL, http.StatusOK)
+	if caching := first.Header.Get("Cache-Control"); caching != "no-store" {
+		t.Errorf("the latest show, which can change, has Cache-Control %q", caching)
+	}
+	firstSeconds, start := readClock(t, first)
 	laterQuery := "?time=" + url.QueryEscape(start.Add(3500*time.Millisecond).Format(time.RFC3339Nano))
 	laterSeconds, _ := readClock(t, waitForStatus(t, showURL+laterQuery, http.StatusOK))
 	if math.Abs(laterSeconds-firstSeconds-3) > 0.6 {

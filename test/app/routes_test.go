@@ -3,6 +3,7 @@
 package app
 
 import (
+	"encoding/json"
 	"io/fs"
 	"maps"
 	"net/http"
@@ -19,6 +20,7 @@ import (
 	"github.com/vokalo-live/vokalo/client/admin"
 	"github.com/vokalo-live/vokalo/internal/lab/cluster"
 	"github.com/vokalo-live/vokalo/internal/origin/history"
+	"github.com/vokalo-live/vokalo/internal/relay/replay"
 	"github.com/vokalo-live/vokalo/internal/relay/whip"
 	"github.com/vokalo-live/vokalo/internal/wire"
 	"github.com/vokalo-live/vokalo/test/internal/harness"
@@ -112,7 +114,7 @@ func TestOpenAPISchemasHaveTheFieldsOfTheTypes(t *testing.T) {
 		},
 		"relay": {
 			"Refusal": wire.Refusal{}, "Grant": wire.IngestGrant{}, "Entries": wire.Entries{},
-			"StoredBroadcast": history.BroadcastInfo{}, "WhipStatus": whip.Status{},
+			"StoredBroadcast": history.BroadcastInfo{}, "WhipStatus": whip.Status{}, "Cues": replay.Cues{},
 		},
 	} {
 		schemas := loadContract(t, api).Components.Schemas
@@ -124,6 +126,7 @@ func TestOpenAPISchemasHaveTheFieldsOfTheTypes(t *testing.T) {
 
 func compareSchema(t *testing.T, name string, schema *openapi3.Schema, goType reflect.Type) {
 	switch kind := goType.Kind(); {
+	case goType == reflect.TypeFor[json.RawMessage]():
 	case kind == reflect.Pointer:
 		compareSchema(t, name, schema, goType.Elem())
 	case kind == reflect.Slice && schema.Items != nil:

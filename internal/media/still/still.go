@@ -30,8 +30,10 @@ var ErrNoKeyframe = errors.New("no keyframe is stored there")
 // Still is the frames of one picture.
 type Still struct {
 	// File is a fragmented MP4 with one video track. It starts with a keyframe, and its last sample is the picture.
-	File        []byte
-	CaptureTime time.Time // of the picture
+	File []byte
+	// Sequence and CaptureTime are those of the picture.
+	Sequence    segment.Sequence
+	CaptureTime time.Time
 }
 
 // Search looks for the picture of one segment.
@@ -44,9 +46,10 @@ type Search struct {
 	ReadSegment func(segment.Sequence) (*segment.Segment, error)
 }
 
-// frame is a video sample with its capture time.
+// frame is a video sample with its segment and its capture time.
 type frame struct {
 	media.Sample
+	sequence    segment.Sequence
 	captureTime time.Time
 }
 
@@ -72,13 +75,15 @@ func (s Search) FindStill() (Still, error) {
 		if isComplete = isComplete && len(frames) > 0 && isWithinLimits; isComplete {
 			following = slices.Concat(frames, following)
 		}
-		switch {
-		case keyframeIndex < 0:
-		case isComplete && distance > 0 && targetTime.Sub(frames[0].captureTime) > s.MaxKeyframeAge:
-			return buildStill(following), nil
-		default:
-			return buildStill(frames[:1]), nil
+		if keyframeIndex < 0 {
+			continue
 		}
+		// The broadcaster chooses the capture times, so the segments are counted too.
+		age := max(targetTime.Sub(frames[0].captureTime), time.Duration(int(distance)-1)*time.Second)
+		if isComplete && distance > 0 && age > s.MaxKeyframeAge {
+			return buildStill(following), nil
+		}
+		return buildStill(frames[:1]), nil
 	}
 	return Still{}, ErrNoKeyframe
 }
@@ -99,7 +104,7 @@ func (s Search) readFrames(sequence segment.Sequence) (frames []frame, err error
 	for _, sample := range samples {
 		if sample.Config.Kind == media.Video && len(sample.Data) > 0 {
 			offset := min(max(sample.DecodeTime-payload.StartTime, 0), stored.Duration)
-			frames = append(frames, frame{sample, stored.CaptureTime.Add(offset)})
+			frames = append(frames, frame{sample, sequence, stored.CaptureTime.Add(offset)})
 		}
 	}
 	return frames, nil
@@ -124,7 +129,8 @@ func buildStill(frames []frame) Still {
 		samples[0].CompositionOffset, samples[0].Duration = 0, displayDuration
 	}
 	file := media.AppendInit(nil, []*media.Config{samples[0].Config})
-	return Still{media.AppendFragment(file, 1, [][]media.Sample{samples}), frames[len(frames)-1].captureTime}
+	picture := frames[len(frames)-1]
+	return Still{media.AppendFragment(file, 1, [][]media.Sample{samples}), picture.sequence, picture.captureTime}
 }
 
 // ParseFile returns the samples of Still.File, in decode order.

@@ -24,6 +24,8 @@ const (
 	ConfirmationLifetime = 2 * time.Second
 	// A hall confirms a thumbnail up to maxConfirmedAge, which leaves time to decode and to deliver it.
 	maxConfirmedAge = MaxPictureAge - ConfirmationLifetime - 500*time.Millisecond
+	// maxConfirmedCount segments bound that age too, since the broadcaster chooses the capture times.
+	maxConfirmedCount = 7
 	// maxLiveKeyframeAge leaves 2.5 s of that for the segment with the picture, and for the one that is not stored yet.
 	maxLiveKeyframeAge = maxConfirmedAge - 2500*time.Millisecond
 )
@@ -43,8 +45,8 @@ type PictureSubject struct {
 
 // PictureID tells the pictures of one PictureSubject apart.
 type PictureID struct {
-	Epoch       uint32 `json:"epoch"`
-	CaptureTime int64  `json:"capture_time"` // Unix microseconds
+	Sequence    segment.Sequence `json:"sequence"`
+	CaptureTime int64            `json:"capture_time"` // Unix microseconds
 }
 
 // PictureRequest asks for a picture, unless Known may still be served.
@@ -92,7 +94,8 @@ func (c *Client) ReadPicture(ctx context.Context, request PictureRequest) (pictu
 		}
 		return err
 	})
-	if err == nil && picture.Refusal == nil && picture.File == nil && (picture.ID != request.Known || picture.ID.Epoch == 0) {
+	isKnown := picture.ID == request.Known && picture.ID.Sequence != 0
+	if err == nil && picture.Refusal == nil && picture.File == nil && !isKnown {
 		err = fmt.Errorf("%s has answered without a picture", c.conn.PeerID)
 	}
 	return picture, err
@@ -128,7 +131,7 @@ func DescribeStill(epoch uint32, found still.Still, err error) (Picture, error) 
 	if _, isMalformed := errors.AsType[*media.InputError](err); isMalformed || errors.Is(err, still.ErrNoKeyframe) {
 		return RefusePicture(wire.CodeNotFound, "broadcast %d has no picture: %v", epoch, err), nil
 	}
-	return Picture{ID: PictureID{epoch, found.CaptureTime.UnixMicro()}, File: found.File}, err
+	return Picture{ID: PictureID{found.Sequence, found.CaptureTime.UnixMicro()}, File: found.File}, err
 }
 
 // readLivePicture implements PictureReader for a hall.
@@ -145,6 +148,8 @@ func (s *session) readLivePicture(_ context.Context, request PictureRequest) (Pi
 		return RefusePicture(wire.CodeUnknownStream, "stream %q is not on air", request.Stream), nil
 	case status.Broadcast.Format != segment.FormatFMP4:
 		return RefusePicture(wire.CodeNotFound, "stream %q carries no video", request.Stream), nil
+	case newest == nil && status.State == wire.StateInterrupted:
+		return RefusePicture(wire.CodeUnavailable, "stream %q has no input", request.Stream), nil
 	case newest == nil || newest.Sequence.Epoch() != epoch:
 		return refuseEmptyEpoch(epoch), nil
 	}
@@ -154,7 +159,8 @@ func (s *session) readLivePicture(_ context.Context, request PictureRequest) (Pi
 		return picture
 	}
 	isThumbnail := request.Side > 0
-	if known := finish(Picture{ID: request.Known}); isThumbnail && known.ID.Epoch == epoch && known.Age <= maxConfirmedAge {
+	isRecent := newest.Sequence-request.Known.Sequence <= maxConfirmedCount
+	if known := finish(Picture{ID: request.Known}); isThumbnail && isRecent && known.Age <= maxConfirmedAge {
 		return known, nil
 	}
 	if silence := time.Since(newest.ArrivedAt); silence > maxConfirmedAge {

@@ -34,7 +34,7 @@ const (
 const (
 	// maxLiveCacheAge bounds how long a CDN or a browser keeps a live picture after a moderator's cut.
 	maxLiveCacheAge = 5 * time.Second
-	// positionLifetime is for how long "latest" and a recording's end may be stale.
+	// positionLifetime is for how long a time's segment is remembered. That of LatestEpoch has documentLifetime.
 	positionLifetime = 5 * time.Second
 	defaultSize      = "medium"
 )
@@ -53,7 +53,9 @@ type pictureState struct {
 	listOwners                       func(history.PictureSubject) []pictureOwner
 }
 
-func (s *Server) initializePictures(origins *originPool) {
+func (s *Server) initializePictures() {
+	// An owner that is slow with pictures must stay the parent for recordings, so these connections are apart.
+	origins := &originPool{keys: s.Keys, getView: s.GetView, byAddress: map[string]*origin{}}
 	s.pictures.clientSlots = make(chan struct{}, maxPictureReadCount)
 	s.pictures.ownSlots = make(chan struct{}, maxPictureReadCount)
 	s.pictures.hallSlots = make(chan struct{}, maxHallPictureCount)
@@ -69,6 +71,12 @@ func (s *Server) addPictureRoutes(mux routing.Registrar) {
 			mux.Handle("GET "+path+"/{epoch}/"+name, s.newHandler(nil, serveRecordedPicture))
 		}
 	}
+}
+
+// IsPictureTarget reports whether target, a request's path and query, names a picture.
+func IsPictureTarget(target string) bool {
+	path, _, _ := strings.Cut(target, "?")
+	return strings.HasSuffix(path, "/"+ThumbnailName) || strings.HasSuffix(path, "/"+PreviewName)
 }
 
 func parsePictureSubject(r *http.Request) (history.PictureSubject, error) {
@@ -120,7 +128,7 @@ func (s *Server) sendLivePicture(output *pacedWriter, r *http.Request) error {
 	cached, err := s.fetchPicture(r.Context(), pictureKey{PictureSubject: subject})
 	if err != nil {
 		return err
-	} else if s.isTerminated(subject.Stream, cached.ID.Epoch) {
+	} else if s.isTerminated(subject.Stream, cached.ID.Sequence.Epoch()) {
 		return newRefusal(wire.CodeUnknownStream, "stream %q is not on air", subject.Stream)
 	}
 	maxAge := min(max(history.MaxPictureAge-cached.getAge(), 0), maxLiveCacheAge)
@@ -144,7 +152,7 @@ func sendPicture(
 	if subject.IsJPEG {
 		contentType = "image/jpeg"
 	}
-	tag := fmt.Sprintf(`"%d-%d"`, cached.ID.Epoch, cached.ID.CaptureTime)
+	tag := fmt.Sprintf(`"%v-%d"`, cached.ID.Sequence, cached.ID.CaptureTime)
 	response := &delivery.Response{Status: http.StatusOK, Body: cached.File, Header: []delivery.Field{
 		delivery.AllowAnyOrigin,
 		{Name: "Access-Control-Expose-Headers", Value: "ETag, " + CaptureTimeHeader},
@@ -193,7 +201,8 @@ func serveRecordedPicture(e *exchange) error {
 		return err
 	}
 	caching := "no-store"
-	if e.hasTokenInPath() && time.Until(e.right.ExpiresAt) >= maxCacheAge { // as for a segment
+	isImmutable := e.PathValue("epoch") != LatestEpoch
+	if isImmutable && e.hasTokenInPath() && time.Until(e.right.ExpiresAt) >= maxCacheAge { // as for a segment
 		caching = fmt.Sprint("public, max-age=", int(maxCacheAge.Seconds()))
 	}
 	return sendPicture(e.output, e.Request, subject, cached, caching)
@@ -211,9 +220,13 @@ func (e *exchange) fetchPosition() (*position, error) {
 		return nil, newRefusal(wire.CodeBadRequest, "a picture takes time and size, and not the parameter %s", name)
 	}
 	key := fmt.Sprint(e.stream, " ", date.UnixMicro(), " ", e.PathValue("epoch"))
+	lifetime := positionLifetime
+	if e.PathValue("epoch") == LatestEpoch {
+		lifetime = documentLifetime
+	}
 	findFresh := func(ctx context.Context) *position {
 		cached := s.pictures.positions.findValue(key)
-		isFresh := cached != nil && time.Since(cached.foundAt) < positionLifetime
+		isFresh := cached != nil && time.Since(cached.foundAt) < lifetime
 		if isFresh && s.isEpochStored(ctx, segmentKey{e.stream, cached.target, 0}) {
 			return cached
 		}

@@ -37,7 +37,7 @@ func (h *liveHall) readPicture(_ context.Context, request history.PictureRequest
 	}
 	captureTime := time.Now().Truncate(8 * time.Second)
 	picture := history.Picture{
-		ID:  history.PictureID{Epoch: 1, CaptureTime: captureTime.UnixMicro()},
+		ID:  history.PictureID{Sequence: segment.NewSequence(1, 0), CaptureTime: captureTime.UnixMicro()},
 		Age: time.Since(captureTime), Lifetime: history.ConfirmationLifetime,
 	}
 	if picture.ID != request.Known {

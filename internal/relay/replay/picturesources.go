@@ -277,6 +277,19 @@ func (s *Server) makePicture(ctx context.Context, request history.PictureRequest
 	if request.IsJPEG {
 		return s.makeThumbnail(ctx, request)
 	}
+	deadline := time.Now().Add(hallRetryTime)
+	picture, err := s.readStill(ctx, request)
+	for isUnavailable(picture) && picture.Refusal.Reason == history.ReasonStarting && time.Now().Before(deadline) {
+		time.Sleep(hallRetryInterval)
+		picture, err = s.readStill(ctx, request)
+	}
+	if isUnavailable(picture) {
+		picture.Refusal.Reason = reasonHall
+	}
+	return picture, err
+}
+
+func (s *Server) readStill(ctx context.Context, request history.PictureRequest) (history.Picture, error) {
 	if err := takeSlot(ctx, s.pictures.hallSlots); err != nil {
 		return history.Picture{}, err
 	}
@@ -284,16 +297,7 @@ func (s *Server) makePicture(ctx context.Context, request history.PictureRequest
 	if request.Target != 0 {
 		return s.readRecordedStill(ctx, request.PictureSubject)
 	}
-	for deadline := time.Now().Add(hallRetryTime); ; time.Sleep(hallRetryInterval) {
-		picture, err := s.readLiveStill(ctx, request)
-		if err != nil || !isUnavailable(picture) || picture.Refusal.Reason != history.ReasonStarting ||
-			time.Now().After(deadline) {
-			if isUnavailable(picture) {
-				picture.Refusal.Reason = reasonHall
-			}
-			return picture, err
-		}
-	}
+	return s.readLiveStill(ctx, request)
 }
 
 // reasonHall marks a refusal that every owner would get from the halls.
@@ -329,7 +333,12 @@ func (s *Server) readLiveStill(ctx context.Context, request history.PictureReque
 	failure := errNoHall
 	// A broadcast that began before a shard was added continues on the earlier one.
 	for index := range slices.Backward(source.shards) {
-		for picture, err := range askHalls(ctx, &source.shards[index], payloadHedgeDelay, read) {
+		shardContext, cancel := context.WithCancel(ctx)
+		defer cancel()
+		for picture, err := range askHalls(shardContext, &source.shards[index], indexHedgeDelay, read) {
+			if err == nil { // a silent hall must not hold the slots of the streams that have pictures
+				defer time.AfterFunc(secondListingTimeout, cancel).Stop()
+			}
 			switch {
 			case err != nil:
 				failure = err

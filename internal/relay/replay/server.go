@@ -86,7 +86,7 @@ func NewServer(options Options) *Server {
 		findParent: func(key segmentKey) parent { return origins.findParent(options.NodeID, key) },
 	}
 	s.childReads = newReadLimiter(func() float64 { return min(s.Ledger.GetChildReplayRate(), math.MaxInt64) })
-	s.initializePictures(origins)
+	s.initializePictures()
 	mux := http.NewServeMux()
 	s.AddRoutes(mux)
 	s.playerHandler = delivery.HandlerOptions{Handler: mux, Logger: options.Logger}
