@@ -94,7 +94,8 @@ func (r *round) print(name string, idle *round) float64 {
 	count := float64(max(len(r.durations), 1))
 	nodes, ffmpeg := (r.cpu.nodes-idle.cpu.nodes)/count, r.cpu.ffmpeg/count
 	fmt.Printf("%-15s %6d served, %d refused, %3.0f kB; CPU %5.2f ms (nodes %5.2f, ffmpeg %5.2f); median %v, p99 %v",
-		name, len(r.durations), r.refusalCount, float64(r.size)/count/1000, 1000*(nodes+ffmpeg), 1000*nodes, 1000*ffmpeg,
+		name, len(r.durations), r.refusalCount, float64(r.size)/count/1000, 1000*(nodes+ffmpeg), 1000*nodes,
+		1000*ffmpeg,
 		findPercentile(r.durations, 50), findPercentile(r.durations, 99))
 	return nodes + ffmpeg
 }
@@ -127,18 +128,20 @@ func measurePictures(ctx context.Context, c *cluster.Cluster) (failure error) {
 		failure = errors.Join(failure, r.err)
 		return cores
 	}
-	fmt.Printf("%d streams of %s at %s with a keyframe in %d frames\n", *streamCount, *videoSize, *videoRate, *groupLength)
+	fmt.Printf("%d streams of %s at %s with a keyframe in %d frames\n", *streamCount, *videoSize, *videoRate,
+		*groupLength)
 	// The sellers cost several times as much as the pictures, so a single round is not precise.
 	meanCores := 0.0
 	for range *roundCount {
 		idle = runRound(c, 0, nil)
 		meanCores += measureFeed("medium", replay.ThumbnailName) / float64(*roundCount)
 	}
-	fmt.Printf("mean: %.1f ms for a thumbnail, and %.1f cores for %d shows; the nodes use %.1f cores without pictures\n",
+	fmt.Printf("mean: %.1f ms for a thumbnail, and %.1f cores for %d shows; %.1f cores without pictures\n",
 		meanCores*float64(pictureInterval.Milliseconds())/targetShowCount, meanCores, targetShowCount,
 		idle.cpu.nodes/pictureInterval.Seconds())
 	if meanCores >= maxFeedCores {
-		failure = errors.Join(failure, fmt.Errorf("the feed needs %.1f cores, expected under %d", meanCores, maxFeedCores))
+		failure = errors.Join(failure,
+			fmt.Errorf("the feed needs %.1f cores, expected under %d", meanCores, maxFeedCores))
 	}
 	measureFeed("small", replay.ThumbnailName+"?size=small")
 	measureFeed("large", replay.ThumbnailName+"?size=large")

@@ -84,7 +84,8 @@ func startSellers(ctx context.Context, c *cluster.Cluster) error {
 			return err
 		}
 		options := encoder.Options{Publisher: publisher, Logger: slog.New(slog.DiscardHandler), Recorded: true}
-		go encoder.Publish(ctx, &loop{samples: videos[index%videoCount]}, options) // a failure shows as a missing picture
+		// A failure shows as a missing picture.
+		go encoder.Publish(ctx, &loop{samples: videos[index%videoCount]}, options)
 		time.Sleep(pictureInterval / 3 / time.Duration(*streamCount))
 	}
 	return waitForShows(ctx, c, *streamCount)

@@ -73,7 +73,12 @@ export async function listLiveStreams(limit) {
   return streams.filter((/** @type {{open: boolean}} */ stream) => stream.open);
 }
 
-/** A stream's publish token permits its cues and clips. @param {string} stream @param {string} path @param {object} body */
+/**
+ * A stream's publish token permits its cues and clips.
+ * @param {string} stream
+ * @param {string} path
+ * @param {object} body
+ */
 function postAsSeller(stream, path, body) {
   return callAdmin(`/v1/streams/${encodeURIComponent(stream)}/${path}`, signToken("publish.v1", stream, 60), body);
 }

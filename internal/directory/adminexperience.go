@@ -61,7 +61,8 @@ func (s *server) serveExperience(writer http.ResponseWriter, request *http.Reque
 		writeError(writer, fmt.Errorf(format, state.ErrInvalid, text, experience.MaxListedStreamCount))
 		return
 	}
-	writeJSON(writer, http.StatusOK, s.experience.DescribeCluster(time.Now(), cmp.Or(limit, defaultExperienceStreamCount)))
+	writeJSON(writer, http.StatusOK,
+		s.experience.DescribeCluster(time.Now(), cmp.Or(limit, defaultExperienceStreamCount)))
 }
 
 func (s *server) serveStreamExperience(writer http.ResponseWriter, request *http.Request) {

@@ -144,8 +144,9 @@ func (s *session) addCMCD(now time.Time, data *CMCD) {
 
 func (s *session) takeCMCDReport(now time.Time) Report {
 	report := Report{
-		FirstFrameMillis: cmp.Or(s.latest.startDelayMillis, unknown), DelayMillis: cmp.Or(s.latest.latencyMillis, unknown),
-		WatchedMillis: now.Sub(s.reportedAt).Milliseconds(), StalledMillis: unknown, StallCount: s.stallCount,
+		FirstFrameMillis: cmp.Or(s.latest.startDelayMillis, unknown),
+		DelayMillis:      cmp.Or(s.latest.latencyMillis, unknown),
+		WatchedMillis:    now.Sub(s.reportedAt).Milliseconds(), StalledMillis: unknown, StallCount: s.stallCount,
 		Bitrate: cmp.Or(1000*s.latest.bitrateKbps, unknown),
 	}
 	s.finishReport(now, &report)

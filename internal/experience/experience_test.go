@@ -47,7 +47,8 @@ func TestPercentilesAreThoseOfTheReportsOfAllRelays(t *testing.T) {
 		}
 		delays := map[string][]float64{} // by region, stream, both, and under "" all
 		for index := range rapid.IntRange(1, 60).Draw(r, "count") {
-			relay, stream := rapid.IntRange(0, 2).Draw(r, "relay"), rapid.SampledFrom([]string{"a", "b"}).Draw(r, "stream")
+			relay, stream := rapid.IntRange(0, 2).Draw(r, "relay"),
+				rapid.SampledFrom([]string{"a", "b"}).Draw(r, "stream")
 			delay := rapid.Int64Range(0, maxWaitTime.Milliseconds()).Draw(r, "delay")
 			report := parseValidReport(r, "session=%d&delay_ms=%d", index, delay)
 			collectors[relay].AddReport(start, newViewer(stream, index), report)
@@ -120,7 +121,9 @@ func TestReportsAreLimited(t *testing.T) {
 		"one session": {func(i int) (Viewer, int, time.Duration) {
 			return newViewer("shop", i), 0, time.Duration(i) * time.Millisecond
 		}, 3},
-		"one address": {func(i int) (Viewer, int, time.Duration) { return newViewer("shop", 0), i, 0 }, maxAddressReportCount},
+		"one address": {func(i int) (Viewer, int, time.Duration) {
+			return newViewer("shop", 0), i, 0
+		}, maxAddressReportCount},
 		"one IPv6 network": {func(i int) (Viewer, int, time.Duration) {
 			return Viewer{"shop", netip.AddrFrom16([16]byte{0: 0x20, 14: byte(i >> 8), 15: byte(i)})}, i, 0
 		}, maxAddressReportCount},
@@ -133,8 +136,10 @@ func TestReportsAreLimited(t *testing.T) {
 		}
 		total := describeCollector(c).Total
 		usedCount, droppedCount := c.CountReports()
-		if count := total.ReportCount; count > test.maxCount || count < test.maxCount/2 || usedCount+droppedCount != 5000 {
-			t.Errorf("%s: %d reports count and %d are dropped, expected up to %d", name, count, droppedCount, test.maxCount)
+		if count := total.ReportCount; count > test.maxCount || count < test.maxCount/2 ||
+			usedCount+droppedCount != 5000 {
+			t.Errorf("%s: %d reports count and %d are dropped, expected up to %d", name, count, droppedCount,
+				test.maxCount)
 		}
 		if name == "one session" && total.FirstFrameSeconds.SampleCount != 1 {
 			t.Errorf("one session has %d first frames", total.FirstFrameSeconds.SampleCount)
@@ -222,7 +227,7 @@ func FuzzUntrustedInput(f *testing.F) {
 	})
 }
 
-// newSummary is that of a relay with viewerCount viewers, of whom half watch one stream, and the rest 300 of streamCount.
+// newSummary is that of a relay with viewerCount viewers. Half watch one stream, and the rest 300 of streamCount.
 func newSummary(random *rand.Rand, viewerCount, streamCount int) []byte {
 	c, first := newTestCollector(), random.IntN(streamCount)
 	for index := range 3 * viewerCount {
@@ -233,7 +238,8 @@ func newSummary(random *rand.Rand, viewerCount, streamCount int) []byte {
 		draw := func(median float64) int64 { return int64(median * math.Exp(random.NormFloat64()/2)) }
 		c.AddReport(start, newViewer(stream, index), Report{
 			SessionID: fmt.Sprint(index), FirstFrameMillis: draw(500), DelayMillis: draw(1500), WatchedMillis: 20_000,
-			StalledMillis: draw(300) * int64(index%10/9), StallCount: int64(index % 10 / 9), Bitrate: 400_000 << (index % 3),
+			StalledMillis: draw(300) * int64(index%10/9), StallCount: int64(index % 10 / 9),
+			Bitrate: 400_000 << (index % 3),
 		})
 	}
 	return c.FinishPeriod(fmt.Sprint("region-", random.IntN(12)))

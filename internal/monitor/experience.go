@@ -41,9 +41,11 @@ func collectExperience(metrics chan<- prometheus.Metric, region, stream string, 
 			continue
 		}
 		help := measure.help + ", as viewers have reported it in the last minute."
-		description := prometheus.NewDesc("vokalo_experience_"+measure.name, help, []string{"region", "stream", "quantile"}, nil)
+		description := prometheus.NewDesc("vokalo_experience_"+measure.name, help,
+			[]string{"region", "stream", "quantile"}, nil)
 		for quantile, value := range map[string]float64{"0.05": d.P5, "0.5": d.Median, "0.95": d.P95} {
-			metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, region, stream, quantile)
+			metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, region, stream,
+				quantile)
 		}
 	}
 }

@@ -86,7 +86,8 @@ func (r *relay) newPublicServer(handler http.Handler, listeners publicListeners,
 
 // ranksLast reports whether a request for target waits behind every join.
 func (r *relay) ranksLast(target string) bool {
-	return replay.IsPictureTarget(target) || strings.Contains(target, "/"+reportsName+"?") || r.Edge.IsUnknownTarget(target)
+	return replay.IsPictureTarget(target) || strings.Contains(target, "/"+reportsName+"?") ||
+		r.Edge.IsUnknownTarget(target)
 }
 
 // updateIntake keeps the server's budget at what admitted clients leave, and tells admission what refusals cost.

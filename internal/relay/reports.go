@@ -120,7 +120,8 @@ func (r *relay) addCMCD(x *delivery.Exchange, data *experience.CMCD) {
 func parseCMCD(request *delivery.Request) (data experience.CMCD) {
 	for _, field := range request.Fields {
 		const length = len(cmcdFieldPrefix)
-		if name := field.Name; len(name) > length && name[length-1] == '-' && strings.EqualFold(name[:length], cmcdFieldPrefix) {
+		mayMatch := len(field.Name) > length && field.Name[length-1] == '-'
+		if mayMatch && strings.EqualFold(field.Name[:length], cmcdFieldPrefix) {
 			data.AddKeys(field.Value)
 		}
 	}

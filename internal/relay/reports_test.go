@@ -11,14 +11,15 @@ import (
 	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 )
 
-const testCMCD = `bl=2100,br=2560,d=1000,dl=2100,mtp=48100,ot=av,sf=h,sid="6e2fb550-c457-11e9-bb97-0800200c9a66",st=l,tb=2560`
+const testCMCD = `bl=2100,br=2560,d=1000,dl=2100,mtp=48100,ot=av,sf=h,` +
+	`sid="6e2fb550-c457-11e9-bb97-0800200c9a66",st=l,tb=2560`
 
 // listCMCDRequests returns a browser's request for a segment, by where it has CMCD.
 func listCMCDRequests() map[string]*delivery.Request {
 	target := "/v1/streams/shop/hls/" + strings.Repeat("t", 120) + "/2/17.m4s"
 	var fields []delivery.Field
-	for name := range strings.FieldsSeq("user-agent accept origin sec-fetch-site sec-fetch-mode sec-fetch-dest referer " +
-		"accept-encoding accept-language sec-ch-ua sec-ch-ua-mobile priority") {
+	for name := range strings.FieldsSeq("user-agent accept origin sec-fetch-site sec-fetch-mode sec-fetch-dest " +
+		"referer accept-encoding accept-language sec-ch-ua sec-ch-ua-mobile priority") {
 		fields = append(fields, delivery.Field{Name: name, Value: "x"})
 	}
 	return map[string]*delivery.Request{

@@ -177,7 +177,8 @@ func (c *caller) sendChecked(baseURL string, route *routers.Route, in input, tok
 			SkipSettingDefaults: true,
 		},
 	}
-	if err := openapi3filter.ValidateRequest(c.t.Context(), checked); err != nil && in.expectedStatus != http.StatusBadRequest {
+	if err := openapi3filter.ValidateRequest(c.t.Context(), checked); err != nil &&
+		in.expectedStatus != http.StatusBadRequest {
 		c.t.Errorf("the request of %s does not conform: %v", id, err)
 	}
 	request.Close = request.Header.Get("Upgrade") == "" // a relay limits the requests of one connection

@@ -39,7 +39,8 @@ func startExample(t *testing.T) string {
 	requireNoError(t, err)
 	port := findFreePort(t)
 	recipe := regexp.MustCompile(`(?m)^example:.*\n\tbin/vokalo (.*)`).FindSubmatch(makefile)[1]
-	up := exec.Command(harness.GetBinary(), strings.Fields(strings.ReplaceAll(string(recipe), "$${PORT:-8080}", port))...)
+	up := exec.Command(harness.GetBinary(),
+		strings.Fields(strings.ReplaceAll(string(recipe), "$${PORT:-8080}", port))...)
 	outputFile, err := os.Create(filepath.Join(t.TempDir(), "output"))
 	requireNoError(t, err)
 	up.Dir, up.Env, up.Stdout, up.Stderr = "../..", append(os.Environ(), "PORT="+port), outputFile, outputFile
@@ -57,7 +58,8 @@ func startExample(t *testing.T) string {
 		return bytes.Contains(output, []byte("The shop is at"))
 	})
 	operatorFlags := strings.Fields(string(regexp.MustCompile(`--admin \S+ --keys \S+`).Find(output)))
-	setPolicy := exec.Command(harness.GetBinary(), append(strings.Fields("policy set --playback token"), operatorFlags...)...)
+	setPolicy := exec.Command(harness.GetBinary(),
+		append(strings.Fields("policy set --playback token"), operatorFlags...)...)
 	requireNoError(t, setPolicy.Run())
 	return "http://localhost:" + port
 }
@@ -144,7 +146,8 @@ func checkBackend(t *testing.T, shopURL string) {
 	} {
 		got := sendRequest(t, http.MethodPost, shopURL+test.path, test.body, "Vokalo-Signature", forgedSignature)
 		if got.StatusCode != test.expectedStatus {
-			t.Errorf("%s with %s: got %s %s, expected %d", test.path, test.body, got.Status, got.body, test.expectedStatus)
+			t.Errorf("%s with %s: got %s %s, expected %d", test.path, test.body, got.Status, got.body,
+				test.expectedStatus)
 		}
 	}
 }

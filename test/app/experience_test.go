@@ -22,7 +22,8 @@ import (
 const playersScript = `
 const relay = %q;
 const { Player } = await import(relay + "/player/player.js");
-const addVideo = () => document.body.appendChild(Object.assign(document.createElement("video"), { muted: true, width: 80 }));
+const addVideo = () =>
+	document.body.appendChild(Object.assign(document.createElement("video"), { muted: true, width: 80 }));
 globalThis.players = [
 	new Player(addVideo(), { relays: [relay], stream: "native" }),
 	new Player(addVideo(), { relays: [relay], stream: "library", Hls }),
@@ -85,7 +86,8 @@ func TestPlayersReportWhatTheyExperience(t *testing.T) {
 		replica := admin.NewClient([]string{url}, signToken(t, c, auth.ScopeRead, ""))
 		harness.WaitUntil(t, url+" reports the stall", func() bool {
 			stream, err := replica.GetStreamExperience(t.Context(), "native")
-			return err == nil && len(stream.Regions) > 0 && stream.Total.StallShare != nil && stream.Total.StallShare.P95 > 0
+			return err == nil && len(stream.Regions) > 0 && stream.Total.StallShare != nil &&
+				stream.Total.StallShare.P95 > 0
 		})
 	}
 	pattern := regexp.MustCompile(`vokalo_experience_stall_ratio\{quantile="0.95",region="",stream="native"\} [\d.]+`)

@@ -45,7 +45,9 @@ func TestAnotherModuleUsesTheAdminClient(t *testing.T) {
 		output, _ := command.CombinedOutput()
 		return string(output)
 	}
-	harness.WaitUntil(t, "the show is listed", func() bool { return strings.Contains(run(auth.ScopeRead), "shop\tlive") })
+	harness.WaitUntil(t, "the show is listed", func() bool {
+		return strings.Contains(run(auth.ScopeRead), "shop\tlive")
+	})
 	if output := run(auth.ScopeRead, "shop"); !strings.Contains(output, "vokalo token moderate") {
 		t.Errorf("with a read token, the end gives %q", output)
 	}

@@ -125,7 +125,8 @@ func callCluster(t *testing.T, contracts map[string]*contract) {
 	callPlayback(relay)
 	checkUnloggedRoutes(relay)
 	callRecordings(relay, clip)
-	callIngest(&caller{relay.contract, t, relay.baseURL, signTokens(t, c, "seller"), map[string]string{"stream": "seller"}},
+	callIngest(&caller{relay.contract, t, relay.baseURL, signTokens(t, c, "seller"),
+		map[string]string{"stream": "seller"}},
 		tokens["clip"])
 	monitor := &caller{contracts["monitor"], t, c.ListAddresses(scenario.TierEdge, cluster.GetMonitorURL)[0], nil,
 		map[string]string{"name": "heap"}}
@@ -153,9 +154,11 @@ func callPlayback(relay *caller) {
 		getPreview getWatchPage getBroadcastPage`) {
 		relay.callOperation(id, input{})
 	}
-	relay.callOperation("getPreview", input{header: []string{"Range", "bytes=0-1"}, expectedStatus: http.StatusPartialContent})
+	relay.callOperation("getPreview",
+		input{header: []string{"Range", "bytes=0-1"}, expectedStatus: http.StatusPartialContent})
 	relay.callOperation("watchStream", input{query: "lower=1&pin=1"})
-	relay.callOperation("sendReport", input{query: "session=a&first_frame_ms=300&watched_ms=2000&stalled_ms=0&stall_count=0"})
+	relay.callOperation("sendReport",
+		input{query: "session=a&first_frame_ms=300&watched_ms=2000&stalled_ms=0&stall_count=0"})
 	relay.callOperation("sendReport", input{query: "session=a&bitrate=-1", expectedStatus: http.StatusBadRequest})
 	relay.values["name"] = "player.js"
 	relay.callOperation("getPlayerModule", input{})
@@ -192,7 +195,8 @@ func callIngest(relay *caller, clipToken string) {
 		"Connection", "Upgrade", "Upgrade", "vokalo-ingest/1", "Vokalo-Grant", grant.Grant,
 		"Vokalo-Broadcast", `{"format":"synthetic","renditions":[{"name":"low","bitrate":400000}]}`,
 	}})
-	const arguments = "-v error -f lavfi -i color=s=64x64:d=0.3 -c:v libx264 -movflags frag_keyframe+empty_moov -f mp4 -"
+	const arguments = "-v error -f lavfi -i color=s=64x64:d=0.3 -c:v libx264 " +
+		"-movflags frag_keyframe+empty_moov -f mp4 -"
 	video, err := exec.Command("ffmpeg", strings.Fields(arguments)...).Output()
 	requireNoError(t, err)
 	relay.callOperation("postVideo", input{body: string(video)})
@@ -214,14 +218,16 @@ func callIngest(relay *caller, clipToken string) {
 	location := relay.callOperation("publishByWhip", input{body: offer.SDP}).Header.Get("Location")
 	relay.values["session"] = location[strings.LastIndex(location, "/")+1:]
 	relay.callOperation("getWhipStatus", input{})
-	relay.callOperation("updateWhipIce", input{body: "a=ice-ufrag:abcd\r\na=ice-pwd:" + strings.Repeat("p", 24) + "\r\n"})
+	relay.callOperation("updateWhipIce",
+		input{body: "a=ice-ufrag:abcd\r\na=ice-pwd:" + strings.Repeat("p", 24) + "\r\n"})
 	relay.callOperation("endWhipSession", input{})
 }
 
 // callOperations ends with the changes that destroy what others need.
 func callOperations(operator *caller, c *cluster.Cluster) {
 	t := operator.t
-	const sale = `{"id":"s","stream":"shop","opens":"2099-03-01T20:00:00Z","ends":"2099-03-01T20:30:00Z","expected_viewers":9}`
+	const sale = `{"id":"s","stream":"shop","opens":"2099-03-01T20:00:00Z",` +
+		`"ends":"2099-03-01T20:30:00Z","expected_viewers":9}`
 	operator.values["sale"] = "s"
 	operator.callOperation("addSale", input{body: sale})
 	operator.callOperation("changePolicy", input{body: `{"reserve":"relay"}`})
@@ -240,9 +246,9 @@ func callOperations(operator *caller, c *cluster.Cluster) {
 			t.Errorf("%s: got %+v", query, page)
 		}
 	}
-	for id := range strings.FieldsSeq(`getStatus listIncidents getHistory getReplica getRequestId getExperience listNodes
-		getNode listStreams getStream listStreamRelays getStreamExperience listRecordings getPolicy getTrust getShards
-		listSales getDashboard removeSale endStream`) {
+	for id := range strings.FieldsSeq(`getStatus listIncidents getHistory getReplica getRequestId getExperience
+		listNodes getNode listStreams getStream listStreamRelays getStreamExperience listRecordings getPolicy getTrust
+		getShards listSales getDashboard removeSale endStream`) {
 		operator.callOperation(id, input{})
 	}
 	harness.WaitUntil(t, "the show has ended", func() bool {

@@ -35,7 +35,8 @@ func openPage(t *testing.T, url string) page {
 // runScript runs the body of an async function, in which $ is querySelector and $$ lists querySelectorAll.
 func runScript[T any](p page, format string, arguments ...any) T {
 	p.t.Helper()
-	const wrapper = `(async ($, $$) => { %s })((s) => document.querySelector(s), (s) => [...document.querySelectorAll(s)])`
+	const wrapper = `(async ($, $$) => { %s })` +
+		`((s) => document.querySelector(s), (s) => [...document.querySelectorAll(s)])`
 	return browser.EvaluateScript[T](p.t, p.tab, fmt.Sprintf(wrapper, fmt.Sprintf(format, arguments...)))
 }
 

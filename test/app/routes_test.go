@@ -83,7 +83,8 @@ func listSourceWords(t *testing.T) []string {
 func checkUnloggedRoutes(relay *caller) {
 	foundCount := 0
 	for _, word := range listSourceWords(relay.t) {
-		for _, prefix := range []string{"/v1/", "/v1/streams/absent/", "/v1/streams/shop/hls/" + relay.values["session"] + "/"} {
+		for _, prefix := range []string{"/v1/", "/v1/streams/absent/",
+			"/v1/streams/shop/hls/" + relay.values["session"] + "/"} {
 			for _, method := range []string{http.MethodGet, http.MethodPost} {
 				got := sendRequest(relay.t, method, relay.baseURL+prefix+word, "", "Connection", "close")
 				isFromMux := strings.HasPrefix(got.Header.Get("Content-Type"), "text/plain")
@@ -92,7 +93,8 @@ func checkUnloggedRoutes(relay *caller) {
 					continue
 				}
 				if foundCount++; !relay.describesRequest(method, prefix+word) {
-					relay.t.Errorf("docs/openapi/relay.yaml lacks %s %s, which answers %s", method, prefix+word, got.Status)
+					relay.t.Errorf("docs/openapi/relay.yaml lacks %s %s, which answers %s", method, prefix+word,
+						got.Status)
 				}
 			}
 		}
@@ -106,7 +108,8 @@ func checkUnloggedRoutes(relay *caller) {
 func TestOpenAPISchemasHaveTheFieldsOfTheTypes(t *testing.T) {
 	for api, types := range map[string]map[string]any{
 		"admin": {
-			"Status": admin.Status{}, "History": admin.History{}, "Node": admin.Node{}, "StreamPage": admin.StreamPage{},
+			"Status": admin.Status{}, "History": admin.History{}, "Node": admin.Node{},
+			"StreamPage":  admin.StreamPage{},
 			"StreamRelay": admin.StreamRelay{}, "Sale": admin.Sale{}, "Error": admin.Error{}, "Policy": admin.Policy{},
 			"Shards": admin.Shards{}, "Trust": admin.Trust{}, "Withdrawal": admin.Withdrawal{},
 			"Deletion": admin.Deletion{}, "Recordings": admin.Recordings{}, "ClipRequest": admin.ClipRequest{},

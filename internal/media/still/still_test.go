@@ -62,7 +62,9 @@ func TestStillIsTheLatestKeyframeOrAnUnbrokenRunFromIt(t *testing.T) {
 			return
 		}
 		last := target * framesPerSegment
-		isBroken := slices.ContainsFunc(holes, func(index int) bool { return index > keyframe/framesPerSegment && index <= target })
+		isBroken := slices.ContainsFunc(holes, func(index int) bool {
+			return index > keyframe/framesPerSegment && index <= target
+		})
 		if isBroken || last-keyframe <= 2*framesPerSegment {
 			last = keyframe
 		}

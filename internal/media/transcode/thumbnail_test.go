@@ -120,7 +120,8 @@ func TestThumbnailIsOrientedAsAPlayerShowsIt(t *testing.T) {
 		picture := makeThumbnail(t, thumbnailer, 320, sample)
 		if size := picture.Bounds().Size(); size != test.size ||
 			!hasColor(picture, test.topLeftAt.X, test.topLeftAt.Y, [3]int{255, 255, 255}) {
-			t.Errorf("%s: got %v pixels, with %v at %v", name, size, picture.At(test.topLeftAt.X, test.topLeftAt.Y), test.topLeftAt)
+			t.Errorf("%s: got %v pixels, with %v at %v", name, size, picture.At(test.topLeftAt.X, test.topLeftAt.Y),
+				test.topLeftAt)
 		}
 	}
 }
@@ -217,7 +218,8 @@ func getCPUSeconds() (seconds float64) {
 // BenchmarkThumbnail reports the CPU time of this process and ffmpeg together.
 func BenchmarkThumbnail(b *testing.B) {
 	thumbnailer := newTestThumbnailer(b, 8)
-	for _, source := range []struct{ size, bitrate string }{{"360x640", "400k"}, {"720x1280", "2500k"}, {"1080x1920", "6M"}} {
+	for _, source := range []struct{ size, bitrate string }{{"360x640", "400k"}, {"720x1280", "2500k"},
+		{"1080x1920", "6M"}} {
 		samples := encodeVideo(b, "testsrc2=s="+source.size+":r=30:d=2.1,noise=alls=40,gblur=sigma=1.2",
 			fmt.Sprintf("-preset veryfast -tune zerolatency -g 60 -sc_threshold 0 -colorspace bt709 "+
 				"-b:v %s -maxrate %[1]s -bufsize %[1]s", source.bitrate))

@@ -81,7 +81,9 @@ func runWithPictureTree(t *testing.T, test func(*testing.T, *pictureTree)) {
 		tree := &pictureTree{}
 		central := newTestServer(t, 1e9, &tree.hall)
 		tree.central, central.Thumbnailer = central, &tree.thumbnailer
-		central.pictures.listOwners = func(history.PictureSubject) []pictureOwner { return []pictureOwner{central.Server} }
+		central.pictures.listOwners = func(history.PictureSubject) []pictureOwner {
+			return []pictureOwner{central.Server}
+		}
 		for range 3 {
 			edge := newTestServer(t, 1e9)
 			edge.CheckAccess = func(string, string) *wire.Refusal { return nil }
@@ -116,14 +118,16 @@ func TestCrowdSharesEachThumbnailWithinItsMaxAge(t *testing.T) {
 					captureTime, _ := time.Parse(time.RFC3339, response.Header().Get(CaptureTimeHeader))
 					_, seconds, _ := strings.Cut(response.Header().Get("Cache-Control"), "max-age=")
 					maxAge, _ := time.ParseDuration(seconds + "s")
-					if age := time.Since(captureTime); response.Body.String() != "jpeg" || age+maxAge > history.MaxPictureAge {
+					if age := time.Since(captureTime); response.Body.String() != "jpeg" ||
+						age+maxAge > history.MaxPictureAge {
 						t.Errorf("got %q, which is %v old and may be kept for %v", response.Body, age, maxAge)
 					}
 				}
 			})
 		}
 		clients.Wait()
-		if decodeCount, readCount := tree.thumbnailer.count.Load(), tree.hall.readCount.Load(); decodeCount > 5 || readCount > 17 {
+		if decodeCount, readCount := tree.thumbnailer.count.Load(), tree.hall.readCount.Load(); decodeCount > 5 ||
+			readCount > 17 {
 			t.Errorf("%v took %d decodings and %d reads, expected at most 5 and 17", duration, decodeCount, readCount)
 		}
 	})
@@ -144,7 +148,9 @@ func TestPictureEndsWithItsShow(t *testing.T) {
 			// The owner's copy gives another edge only the rest of its lifetime.
 			time.Sleep(history.ConfirmationLifetime - 100*time.Millisecond)
 			requireStatus(tree.edges[1], name, http.StatusOK)
-			tree.edges[2].GetView = func() *topology.View { return &topology.View{Terminated: map[string]uint32{"shop": 1}} }
+			tree.edges[2].GetView = func() *topology.View {
+				return &topology.View{Terminated: map[string]uint32{"shop": 1}}
+			}
 			requireStatus(tree.edges[2], name, http.StatusNotFound)
 			time.Sleep(100 * time.Millisecond)
 			requireStatus(tree.edges[1], name, http.StatusNotFound)
@@ -181,7 +187,8 @@ func TestPictureRequests(t *testing.T) {
 			{ThumbnailName + "?size=huge", nil, http.StatusBadRequest, "expected small"},
 			{ThumbnailName + "?time=2027-01-08T06:50:30Z", nil, http.StatusBadRequest, "does not take time"},
 			{"broadcasts/latest/" + ThumbnailName, nil, http.StatusUnauthorized, "replay"},
-			{"recordings/" + edge.token + "/latest/" + PreviewName + "?time=now", nil, http.StatusBadRequest, "time is"},
+			{"recordings/" + edge.token + "/latest/" + PreviewName + "?time=now", nil, http.StatusBadRequest,
+				"time is"},
 			{"recordings/" + edge.token + "/latest/" + PreviewName + "?first=1", nil, http.StatusBadRequest, "first"},
 		} {
 			response := edge.requestPicture(test.path, test.header...)
@@ -213,14 +220,18 @@ func TestOwnerVerifiesTheTokenOfARecordedPicture(t *testing.T) {
 		{clipToken, span(1, 4), 90}, {clipToken, span(1, 2), -1}, {clipToken, span(3, 4), -1},
 	} {
 		subject := history.PictureSubject{Stream: "shop", Target: segment.NewSequence(1, 2), Span: test.span}
-		picture, err := owner.readPictureForChild(t.Context(), history.PictureRequest{PictureSubject: subject, Token: test.token})
+		picture, err := owner.readPictureForChild(t.Context(),
+			history.PictureRequest{PictureSubject: subject, Token: test.token})
 		requireNoError(t, err)
 		index := -1
 		if samples, err := still.ParseFile(picture.File); err == nil {
-			index = slices.IndexFunc(pictures, func(data string) bool { return strings.HasSuffix(string(samples[0].Data), data) })
+			index = slices.IndexFunc(pictures, func(data string) bool {
+				return strings.HasSuffix(string(samples[0].Data), data)
+			})
 		}
 		if index != test.expectedIndex {
-			t.Errorf("span %v: got picture %d and %v, expected %d", test.span, index, picture.Refusal, test.expectedIndex)
+			t.Errorf("span %v: got picture %d and %v, expected %d", test.span, index, picture.Refusal,
+				test.expectedIndex)
 		}
 	}
 }
@@ -241,7 +252,8 @@ func TestAllRelaysAgreeOnTheOwners(t *testing.T) {
 		}
 		return ids
 	}
-	thumbnail, preview := history.PictureSubject{Stream: "shop", Side: 640, IsJPEG: true}, history.PictureSubject{Stream: "shop"}
+	thumbnail, preview := history.PictureSubject{Stream: "shop", Side: 640, IsJPEG: true},
+		history.PictureSubject{Stream: "shop"}
 	for id := range view.Nodes {
 		if ids := listIDs(id, thumbnail); !slices.Equal(ids, []string{"central-2-ffmpeg", "edge-1-ffmpeg"}) {
 			t.Errorf("%s asks %v for a thumbnail", id, ids)
