@@ -118,7 +118,11 @@ func (r *relay) addCMCD(x *delivery.Exchange, data *experience.CMCD) {
 
 // parseCMCD is on the path of every HLS request.
 func parseCMCD(request *delivery.Request) (data experience.CMCD) {
-	for _, field := range request.Fields {
+	fields := request.Fields
+	if !request.MayHaveCMCD() {
+		fields = nil
+	}
+	for _, field := range fields {
 		const length = len(cmcdFieldPrefix)
 		mayMatch := len(field.Name) > length && field.Name[length-1] == '-'
 		if mayMatch && strings.EqualFold(field.Name[:length], cmcdFieldPrefix) {

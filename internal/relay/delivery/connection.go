@@ -139,6 +139,9 @@ func (w *Worker) newConnection(socket Socket, options ConnectionOptions) *Connec
 	if c.tcp, _ = socket.(*TCPSocket); c.tcp != nil {
 		c.IsEncrypted = c.tcp.IsEncrypted()
 	}
+	if c.IsEncrypted {
+		w.encryptedCount.Add(1)
+	}
 	c.exchanges = c.firstExchanges[:0]
 	c.task.connection = c
 	c.task.Run = func(time.Time) { c.flush(w.pieceSize) }
@@ -343,6 +346,9 @@ func (c *Connection) detach() {
 	c.index = -1
 	c.task.Cancel()
 	c.leaveIdleList()
+	if c.IsEncrypted {
+		w.encryptedCount.Add(-1)
+	}
 	if c.isKept {
 		w.sessionCount.Add(-1)
 	}

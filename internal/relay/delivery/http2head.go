@@ -64,6 +64,7 @@ func (p *headParser) addField(decoded hpack.HeaderField) {
 		}
 	}
 	p.isMalformed = p.isMalformed || !isValid
+	p.lacksCMCD = p.lacksCMCD && !strings.HasPrefix(field.Name, "cmcd-")
 	p.Fields = append(p.Fields, field)
 }
 
@@ -138,7 +139,7 @@ func (f *http2Framer) decodeBlock(fragments []byte) (*headParser, error) {
 	if f.decoder == nil {
 		f.decoder = hpack.NewDecoder(headerTableSize, w.head.addField)
 	}
-	w.head = headParser{Request: Request{Fields: w.fields[:0]}}
+	w.head = headParser{Request: Request{Fields: w.fields[:0], lacksCMCD: true}}
 	_, err := f.decoder.Write(fragments)
 	w.fields = w.head.Fields
 	if err != nil || f.decoder.Close() != nil {

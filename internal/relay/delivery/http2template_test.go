@@ -69,3 +69,21 @@ func TestPlayersRequestsUseTheTemplate(t *testing.T) {
 		t.Errorf("isChecked is %v, and the last request is %+v", r.head.isChecked, r.head.Request)
 	}
 }
+
+func TestCMCDFieldIsNoticedWithAndWithoutTheTemplate(t *testing.T) {
+	for name, expected := range map[string]bool{"cmcd-session": true, "accept": false} {
+		framer := newVirtualRelay(t, nil).addSocket(true).connection.framer.(*http2Framer)
+		var block bytes.Buffer
+		encoder := hpack.NewEncoder(&block)
+		for index := range 3 {
+			block.Reset()
+			for _, field := range []Field{{":method", "GET"}, {":scheme", "https"}, {":path", "/a"}, {name, "value"}} {
+				isPath := field.Name == ":path"
+				encoder.WriteField(hpack.HeaderField{Name: field.Name, Value: field.Value, Sensitive: isPath})
+			}
+			if head, err := framer.decodeBlock(block.Bytes()); err != nil || head.MayHaveCMCD() != expected {
+				t.Errorf("request %d with %s is %+v, %v, expected MayHaveCMCD to be %v", index, name, head, err, expected)
+			}
+		}
+	}
+}

@@ -26,7 +26,11 @@ type Request struct {
 	// contentLength is -1 for a body of unknown length.
 	contentLength int64
 	acceptsGzip   bool // HTTP/2 only
+	lacksCMCD     bool // HTTP/2 only
 }
+
+// MayHaveCMCD is false if no field's name starts with "cmcd-". It saves reading Fields, which miss the cache.
+func (r *Request) MayHaveCMCD() bool { return !r.lacksCMCD }
 
 // IsRead reports whether the request is a GET or HEAD without a body.
 func (r *Request) IsRead() bool {

@@ -32,13 +32,14 @@ type Worker struct {
 	// Index is the worker's position in Engine.Workers.
 	Index int
 
-	limiter      *budget.Limiter
-	clock        func() time.Time
-	origin       time.Time
-	wake         chan struct{}
-	maxIdleCount atomic.Int64
-	evictedCount atomic.Uint64
-	sessionCount *atomic.Int64
+	limiter        *budget.Limiter
+	clock          func() time.Time
+	origin         time.Time
+	wake           chan struct{}
+	maxIdleCount   atomic.Int64
+	evictedCount   atomic.Uint64
+	encryptedCount atomic.Int64 // of connections
+	sessionCount   *atomic.Int64
 
 	inboxMutex sync.Mutex
 	inbox      []func()

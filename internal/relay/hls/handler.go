@@ -17,16 +17,19 @@ import (
 const connectionsPerSession = 3
 
 // ServeSession is ServeResource for the playlists and media of a running session, and for those on a connection that
-// has served one. The session's budget limits them.
+// has served one. The session's budget limits them. It also serves the steering requests that are due.
 func (s *Server) ServeSession(x *delivery.Exchange) bool {
 	if !x.IsRead() {
 		return false
 	}
 	r, err := parseTarget(x.Target)
-	if err != nil || r.kind == resourceSteering {
+	if err != nil {
 		return false
 	}
 	current, _ := x.GetConnectionState().(*session)
+	if r.kind == resourceSteering && !current.isSteeringDue(&r, s.convertTime(x.GetWorker().Now())) {
+		return false
+	}
 	if current == nil {
 		s.mutex.RLock()
 		current = s.sessions[r.ticket]
@@ -36,6 +39,11 @@ func (s *Server) ServeSession(x *delivery.Exchange) bool {
 		s.serveRequest(x, r, current)
 	}
 	return current != nil
+}
+
+// isSteeringDue reports whether r is of s, which may be nil, and follows its latest manifest as a player's request does.
+func (s *session) isSteeringDue(r *request, now instant) bool {
+	return s.matches(r) && now-instant(s.steeredAt.Load()) >= steeringTTL/2
 }
 
 // ServeResource answers x if it is for a resource of a session or of the CDN, and reports whether it is. It needs the
