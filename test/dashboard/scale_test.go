@@ -44,6 +44,12 @@ func newLargeClusterAPI() *http.ServeMux {
 	}
 	status.Autoscaler = &autoscale.Status{TargetCount: 200, NeededCount: 230, Quota: 200}
 	status.Replicas = []admin.Replica{{ID: "directory-1", Phase: admin.PhaseCaughtUp}}
+	for index := range 12 {
+		status.LateViewers = append(status.LateViewers, admin.LateViewers{
+			Region: fmt.Sprint("region-", index+1), ViewerCount: 170_000,
+			Paths: 1200 + index, Relay: 340 * (index % 2), Tree: 12, Seller: 5600,
+		})
+	}
 	status.SetProblems(health.ListProblems(health.Cluster{Status: &status, Nodes: nodes}))
 	var history admin.History
 	for age := admin.MaxSampleCount; age > 0; age-- {
@@ -82,6 +88,8 @@ func TestLargeClusterFitsPage(t *testing.T) {
 	t.Cleanup(server.Close)
 	p := openPage(t, server.URL+"/#token=any")
 	p.waitForText("totals", "on 40,000 streams")
+	p.waitForText("totals", `Late viewers\s+83,850\s+seller 67,200; most in region-12`)
+	p.requireTrue("document.querySelector('#totals [title]').title.startsWith('region-12: seller 5,600, paths 1,211')")
 	p.waitForText("stream", `Relays \(824\)(?s).*edge-598`)
 	p.waitForText("problems", "edge-11 sends no heartbeat(?s).*and 48 more: edge-35")
 	p.waitForText("experience", `region-12\s+1.4/12\s+0/13\s+0/3.1\s+2.6/0.4\s+1.4/12`)
