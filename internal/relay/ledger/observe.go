@@ -93,6 +93,8 @@ func (l *Ledger) Observe(now time.Time, evidence *Evidence) Estimates {
 	})
 	estimates.PacingRate = l.link.pacingRate
 	estimates.IsLinkSuspect = viewers.Count >= minViewerCount && now.Sub(l.link.suspectAt) < impairmentTime
+	isCut := l.link.rate < l.link.configuredRate
+	l.mayBeCut = estimates.IsLinkSuspect && !evidence.AreLinksClear && !isCut
 	return estimates
 }
 
