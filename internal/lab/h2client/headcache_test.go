@@ -20,7 +20,7 @@ func FuzzHeadCache(f *testing.F) {
 				plain.head, cached.head = Head{}, Head{}
 				plainErr, cachedErr := plain.decodeBlock(block), cached.decodeBlock(block)
 				if (plainErr == nil) != (cachedErr == nil) || plain.head != cached.head {
-					t.Fatalf("block %x gives %+v, %v, expected %+v, %v", block, cached.head, cachedErr, plain.head, plainErr)
+					t.Fatalf("%x is %+v, %v, expected %+v, %v", block, cached.head, cachedErr, plain.head, plainErr)
 				}
 				if plainErr != nil {
 					break

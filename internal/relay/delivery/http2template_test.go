@@ -82,7 +82,7 @@ func TestCMCDFieldIsNoticedWithAndWithoutTheTemplate(t *testing.T) {
 				encoder.WriteField(hpack.HeaderField{Name: field.Name, Value: field.Value, Sensitive: isPath})
 			}
 			if head, err := framer.decodeBlock(block.Bytes()); err != nil || head.MayHaveCMCD() != expected {
-				t.Errorf("request %d with %s is %+v, %v, expected MayHaveCMCD to be %v", index, name, head, err, expected)
+				t.Errorf("request %d with %s is %+v, %v, expected MayHaveCMCD %v", index, name, head, err, expected)
 			}
 		}
 	}

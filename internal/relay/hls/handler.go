@@ -41,7 +41,7 @@ func (s *Server) ServeSession(x *delivery.Exchange) bool {
 	return current != nil
 }
 
-// isSteeringDue reports whether r is of s, which may be nil, and follows its latest manifest as a player's request does.
+// isSteeringDue reports whether r is of s, which may be nil, and comes no sooner than a player's would.
 func (s *session) isSteeringDue(r *request, now instant) bool {
 	return s.matches(r) && now-instant(s.steeredAt.Load()) >= steeringTTL/2
 }
