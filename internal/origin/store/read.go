@@ -131,14 +131,24 @@ func (s *Store) GetHighestEpoch() uint32 {
 // Read returns the record of an entry from List, after verifying its checksum. It fails with
 // ErrDamaged or ErrExpired if the bytes are not available.
 func (s *Store) Read(listed Entry) (*Record, error) {
-	return s.ReadInto(listed, make([]byte, listed.indexed.length))
+	return s.readRecord(listed, make([]byte, listed.indexed.length), s.readFrameBody)
 }
 
-// ReadInto is Read that leaves the encoded record in data, which has Entry.Size bytes. The result aliases data.
+// ReadInto is Read that leaves the encoded record in data, which has Entry.Size bytes, and nothing in the page cache.
+// The result aliases data.
 func (s *Store) ReadInto(listed Entry, data []byte) (*Record, error) {
+	return s.readRecord(listed, data, func(file logFile, indexed entry, data []byte) error {
+		if s.readUncached(file, indexed, data) && ComputeChecksum(data) == indexed.checksum {
+			return nil
+		}
+		return s.readFrameBody(file, indexed, data)
+	})
+}
+
+func (s *Store) readRecord(listed Entry, data []byte, readBody func(logFile, entry, []byte) error) (*Record, error) {
 	file, state := s.files.locate(listed.indexed)
 	if state == Present {
-		err := s.readFrameBody(file, listed.indexed, data)
+		err := readBody(file, listed.indexed, data)
 		if err == nil {
 			record, err := ParseRecord(data)
 			if err == nil && s.IsUnverified(listed) {
