@@ -117,7 +117,7 @@ bench-ladder: ## Measure reach with and without transcoding, and the delay that 
 bench-uplink: ## Measure the freezes of a WHIP and an SRT seller at 100 ms and 2% loss; needs six idle cores
 	go test -v -count $(COUNT) -timeout 30m -tags video,slow -run TestLossyUplink ./test/video $(ARGS)
 
-bench-fleet: ## Check the directory's limits with 1,600 relays and 100,000 sellers; needs 16 idle cores
+bench-fleet: ## Check the directory's limits with 1,600 relays and 100,000 sellers; needs 24 idle cores
 	go test ./internal/directory -run '^$$' -bench Fleet -benchtime 1x -timeout 20m $(ARGS)
 
 bench-feed: build ## Measure the pictures of 200 video streams and the list of 4,000 shows; needs ffmpeg and eight idle cores

@@ -28,21 +28,28 @@ Go's scheduler has no priorities, and a Raft message crosses about eight gorouti
 | A backoff and a retry hint for each call | Not built. It divides the load by a constant, and the load still grows with the backlog |
 | One queue for heartbeats, handshakes and sellers' calls, with a slot for each core but one | Chosen. It keeps the run queue short, which is the only priority that Go has |
 | A listener of its own for Raft | Not built. Raft already had its own connections, and waited for the scheduler, not for the listener |
-| Refusing heartbeats when the leader is busy | Rejected by reading: a refusal starts the search, which is loop 2. They wait, and the wait is added to the leases |
+| Refusing heartbeats at once when the leader is busy | Rejected by reading: a refusal starts the search, which is loop 2. They wait, and the wait is added to the leases |
+| Letting them wait without a limit | The first version, and wrong. With five replicas on one core, 670 nodes had not registered after 45 s: the queue served each heartbeat as its node gave up. One is now refused after 2 s, and extends the lease |
 | Keeping a late grant at the relay for the seller's retry | Rejected by reading: a grant from before the request could be lower than one that another broadcaster got meanwhile |
-| Election timeouts that adapt | Not built. They slow the failover after a real fault, and no run below needed them |
+| Election timeouts that adapt | Not built. They slow the failover after a real fault, and no backlog needed them. They might help where five replicas on one core register 670 nodes: that costs up to two changes of leader, and ends by itself |
 | One Raft message for all proposals of a batch | Chosen. Each proposal had sent every follower one |
 
 Two smaller faults of the same kind were found by reading. Token checks waited for 64 slots in order of arrival, so in a backlog each started just before its timeout.
 And one timed-out grant made a gateway refuse every seller for 0.5 s, although the directory was granting others.
 
+## Faults of the benchmark
+
+Raft's messages passed through proxies in the benchmark's process, behind the goroutines of all agents. The replicas now reach each other directly.
+And the goroutine that stopped a replica for 20 ms was late by seconds, which cost two terms in one run. A shell now does that.
+
 ## Results
 
-Each row is one run of 30 s, on a machine with a load average of 100 to 160. The changes were not measured one by one.
+Five replicas share two cores, and each is stopped for 40% of the time. The two builds ran alternately with the corrected benchmark, for 30 s each. The changes were not measured one by one.
 
-| Replicas | Build | Sellers granted | New terms | Expired leases | Slowest operator's command | Largest replica |
-| --- | --- | --- | --- | --- | --- | --- |
-| Two cores | Before | 394; 6,959 | 10; 6 | not counted; 0 | not timed; 15 s | not read; 0.67 GB |
-| Two cores | After | 30,000 | 0 | 0 | 2.8 s | 0.33 GB |
-| Two cores, each replica stopped for 40% of the time | After | 11,735 | 0 | 0 | 1.5 s | 0.23 GB |
-| One core, stopped likewise, and the leader killed as the sellers arrive | After | 4,275 | only that one | 0 | 2.8 s | 0.16 GB |
+| Build | Sellers granted, of 30,000 | New terms | Expired leases | Slowest operator's command | Largest replica |
+| --- | --- | --- | --- | --- | --- |
+| Before | 5; 510; 162 | 11; 8; 10 | 0; 2; 0 | 30; 19; 17 s | 0.53 to 0.63 GB |
+| After | 29,507; 26,736; 23,664 | 0; 0; 0 | 0; 0; 0 | 2.4; 3.0; 2.4 s | 0.28 GB |
+
+On one core, stopped likewise, one run granted 9,164 sellers with no new term and no expired lease. Another, whose leader was killed as the sellers arrived, granted 5,876 with only that change.
+The benchmark has no cloud provider. The operator's command, which adds a sale each second, stands in for the commit that a launch needs.
