@@ -34,7 +34,11 @@ Reach went from 0.744, 0.452 and 0.759 to 0.743, 0.445 and 0.755. The wait p99 f
 
 - That the reported free capacity is usable. Half a viewer at each relay added up to more than the stranded tickets needed, so nothing was kept for them.
 - That one minimum wait would do. Capacity that was held raised the supply, the minimum wait fell to 0, and first attempts took that capacity when its hold ended.
+- That every refusal is a ticket. A flood at one edge, with hints of 15 s, then looked like old tickets, and kept every other edge from spilling.
 
 ## Left
+
+With real processes the audit's `churn` passed its one run, and so did `new-relay-admits-younger-tickets.py`. `hls-queue-unordered-across-relays.py` passed once too. It stays an expected failure,
+since such a player must spill within the 5 s of a hold.
 
 Where refusals are so expensive that hints reach 15 s, the order is no finer than a hint: 0.60 overtook, against 0.63 before. That takes a `byte_divisor` of 200, or a relay that is short of CPU.

@@ -19,6 +19,8 @@ const (
 	// capacity that has been free for orderHoldTicks, in which older tickets can have come for it.
 	orderTolerance = 3 * time.Second
 	orderHoldTicks = int(5 * time.Second / TickInterval)
+	// A ticket that has yet to be presented counts as at most maxUnprovenWait old, so no flood is ahead of anyone.
+	maxUnprovenWait = 2 * time.Second
 	// reportAge is the mean age of the reports in a hint.
 	reportAge = 600 * time.Millisecond
 	// Between two hints, a peer is sent tickets for transferShare of its link, or minTransferCount if that is more.

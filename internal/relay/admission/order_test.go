@@ -143,3 +143,21 @@ func TestCapacityThatOlderTicketsDoNotTakeGoesToYoungerOnes(t *testing.T) {
 		t.Errorf("%d viewers were admitted, expected %d", count, capacityCount)
 	}
 }
+
+func TestFirstAttemptsThatNeverReturnKeepNoViewerFromSpilling(t *testing.T) {
+	a, entries := newQueuedAudience(3, 1)
+	for range 10 * time.Second / TickInterval {
+		for range 50 {
+			flood := Client{Stream: "star", Hops: maxJoinHops}
+			a.relays["edge-0"].AdmitViewer(a.now, &ViewerRequest{Client: flood, Rates: testRates, Requested: 2})
+		}
+		a.tick()
+	}
+	releaseAll(a.relays["edge-2"], entries["edge-2"])
+	a.runFor(time.Second)
+	const viewerCount = dominantRequestCount + 3
+	a.addViewers("edge-1", viewerCount)
+	if a.runFor(TickInterval); countAdmitted(a.viewers) != viewerCount {
+		t.Errorf("%d first attempts were admitted, expected all", countAdmitted(a.viewers))
+	}
+}

@@ -36,8 +36,9 @@ func (s *queueSize) add(other queueSize, sign int) {
 }
 
 type waitingTicket struct {
-	arrivedAt int64 // Unix nanoseconds
-	rate      int64 // requested
+	arrivedAt      int64 // Unix nanoseconds
+	rate           int64 // requested
+	isFirstAttempt bool
 }
 
 // queue holds no clients. It estimates their number from the hints that have
@@ -131,7 +132,11 @@ func (q *queue) computeWaits() (waits topology.WaitHistogram) {
 	now := q.steppedAt.UnixNano()
 	for _, tickets := range q.tickets {
 		for _, ticket := range tickets {
-			waits = waits.Add(topology.GetWaitBucket(time.Duration(now-ticket.arrivedAt)), ticket.rate)
+			waited := time.Duration(now - ticket.arrivedAt)
+			if ticket.isFirstAttempt {
+				waited = min(waited, maxUnprovenWait)
+			}
+			waits = waits.Add(topology.GetWaitBucket(waited), ticket.rate)
 		}
 	}
 	return waits
@@ -165,6 +170,7 @@ func (c *Controller) enqueueNewcomer(now time.Time, n *newcomer) Decision {
 	default:
 		index := q.getRetryIndex(decision.RetryAfter)
 		ticket := waitingTicket{arrivedAt: now.Add(-n.Waited).UnixNano(), rate: int64(n.requestedRate)}
+		ticket.isFirstAttempt = n.Waited == 0
 		q.tickets[index] = append(q.tickets[index], ticket)
 		decision.EstimatedWait = c.estimateTicketWait(now, n.Client, decision.RetryAfter)
 	}
