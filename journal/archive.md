@@ -35,6 +35,18 @@ A cluster that has granted no epoch now skips that wait.
 **A missed case.** The audit's scenario `archive` found backfills that were never acknowledged. A hall had missed their segments, and its peer had freed them before repair. The hall called them repairable for ever.
 It now answers a gateway's query from the catalog too. Holding the peer's log until repair would fill its disk in a long outage, and would not cover a replaced disk.
 
+## Ack latency
+
+`make bench-archive ARGS='-link-mbps 1500'`, on a machine and a disk that other work shared. Each cell has the p99 in ms of three rounds, without and with the archive.
+
+| Step | Cores | Without | With | Ratio of medians |
+| --- | --- | --- | --- | --- |
+| First version | 8 | 73, 53, 53 | 73, 87, 438, and 32 s behind in that round | 1.63 |
+| Reads of the log paced to the link's rate | 10 | 60, 56, 52 | 91, 75, 75 | 1.34 |
+| Reads with `O_DIRECT` | 10 | 51, 50, 51 | 54, 57, 57 | 1.12 |
+
+The first two rows also differ in their cores. Through the page cache, `pread` took a third of an upload's CPU. [The store's journal](store.md) had found no gain from `O_DIRECT` for repair, on a busier machine.
+
 ## Not solved
 
 - Keeping a show whose first objects retention has just removed lists their segments at a hall whose catalog was rebuilt within the retention. They answer 404.

@@ -28,6 +28,10 @@ The ledger has no entry for each player. It measures their sum, to tell their CP
 With that pacer and a busier machine, the clip cost 107 to 122 µs, and nginx 93 to 99. Two runs finished all 3,000, and the first refused 433 newcomers. The margin is thin while the crowd arrives, since
 connections and buffer fills are then counted into the cost of a response. A newcomer's playlist now waits up to 3 s for capacity. One run with that finished all 3,000 at 86 µs, on a quieter machine, where nobody had to wait; its gain is therefore not measured.
 
+**The runs that refuse.** With the ledger's limit logged at each tick, six runs on an exclusive core all finished, and the limit stayed at least 25% above the players. With another process taking 30% of the core, 1 of 4 refused 362 playlists.
+The edge then counted on 0.6 cores. It gives recordings 70% of that and newcomers 80% of the rest, and priced a response at 135 µs while the crowd connected, against about 90 µs later. That admits 2,500. Nobody who was admitted stalled.
+It is the intended answer to a short CPU, and was left: a smaller margin would evict players instead.
+
 ## The tree
 
 An edge reads through the central relay that a hash of the segment's run names, on the link protocol, so the checksum and the token's check at the hall are unchanged. The clip's 20 segments left the halls 20 times.
