@@ -211,6 +211,11 @@ func (s *Server) checkPlacement(e *exchange, now instant) *response {
 		return newClientError(wire.CodeBadRequest, fmt.Errorf("rendition %d is above the session's highest", e.variantIndex))
 	}
 	p := current.placement.Load()
+	if e.isInline && p.isReserved {
+		return nil
+	} else if e.isInline {
+		return noCapacityResponse
+	}
 	isForwarded := p.node != nil && current.keepsTarget(e.name, e.hopCount) && s.isUsableTarget(p.node)
 	if isForwarded && e.hopCount == 0 && now-instant(current.forwardedSince.Load()) > maxForwardingTime {
 		if redirect := s.redirectToHolder(e, now); redirect != nil {

@@ -72,6 +72,7 @@ func (r *inlineJoin) beginNext(now time.Time) *response {
 	if err != nil || strings.Contains(r.names[0], "://") { // the session's segments have moved
 		return unfedResponse
 	}
+	next.isInline = true
 	return r.server.begin(&r.exchange, next, false, r.server.convertTime(now))
 }
 

@@ -4,10 +4,12 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
+	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 	"github.com/vokalo-live/vokalo/internal/segment"
 )
 
@@ -96,5 +98,30 @@ func TestDistantSessionIsUpgradedOnlyOnceItRequestsAHigherVariant(t *testing.T) 
 	c.listURIs(formatPlaylistURL(r.url, "shop", name, 1))
 	if r.sweep(0); r.getReport().ViewerRate < lowRate+testSegmentSize {
 		t.Errorf("on its highest variant, the session reserves %.0f", r.getReport().ViewerRate)
+	}
+}
+
+func TestFloodOfInlineJoinsHoldsLittle(t *testing.T) {
+	c := startCluster(t, "h2", "edge-0")
+	c.setBroadcast(0.08 * testLinkRate)
+	c.publish(4)
+	r := c.relays["edge-0"]
+	r.minInlineRoundTrip.Store(0)
+	c.joinInline("") // opens the connection
+	for round := range 3 {
+		var joins sync.WaitGroup
+		for range 110 {
+			joins.Go(func() {
+				if response, err := c.client.Get(r.url + FormatEntryPath("shop") + "?inline=1"); err == nil {
+					response.Body.Close()
+				}
+			})
+		}
+		joins.Wait()
+		share := (r.getReport().ViewerRate + r.Admission.SumHolds(ledger.HoldOfflineViewers)) / testLinkRate
+		if share == 0 || round > 0 && share > unusedShare+0.011 {
+			t.Errorf("in round %d, joins that make no second request reserve %.2f of the link", round, share)
+		}
+		r.sweep(reservationTimeout + time.Second)
 	}
 }

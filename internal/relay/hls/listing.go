@@ -300,7 +300,9 @@ func (e *exchange) chooseFirstNumber(items []*playlist.Item, p *placement, pulle
 	isFetchable := isFound && (p.isHere() || !e.hasUncachedItem(items[index:], now))
 	if !isFetchable && e.mayWait(now, timeout) || isFound && e.mayWaitForStart(items, pulled, now) {
 		e.keepSession(now)
-		e.session.fetchedAt.Store(int64(now))
+		if !e.isInline {
+			e.session.fetchedAt.Store(int64(now))
+		}
 		return false
 	}
 	e.session.firstNumber = items[index].Listed.Media

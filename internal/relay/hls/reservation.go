@@ -119,7 +119,9 @@ func (s *Server) takeOverPlaylists(e *exchange, now instant) {
 	current.mutex.Unlock()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.removeUnlisted(current)
+	if !e.isInline {
+		s.removeUnlisted(current)
+	}
 	p := current.placement.Load()
 	switch {
 	case ceiling <= p.Ceiling, current.isRemoved.Load():

@@ -86,6 +86,7 @@ type request struct {
 	sessionName
 	kind         resourceKind
 	isCDN        bool
+	isInline     bool // the relay makes it for a join, so it does not show that a player uses the session
 	stream       string
 	variantIndex int // VARIANT or RENDITION
 
