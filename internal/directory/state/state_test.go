@@ -262,3 +262,15 @@ func TestRelaySettingOnlyTightensPlaybackPolicy(t *testing.T) {
 		}
 	}
 }
+
+// A relay sets its rack by default, and a replica of release 0001eadc stops at an unknown field.
+func TestActivationWithARackWaitsForEveryReplica(t *testing.T) {
+	s, command := newState(), makeActivation("edge", topology.TierEdge, 1, 0)
+	command.Activate.Node.Rack = "10.0.0.7"
+	for _, version := range []int{state.Version3, state.Version4} {
+		s.Apply(state.Command{Upgrade: version})
+		if err := s.CheckVersion(command); errors.Is(err, state.ErrUnavailable) != (version == state.Version3) {
+			t.Errorf("version %d: error %v", version, err)
+		}
+	}
+}
