@@ -58,20 +58,24 @@ func TestPlayersReportWhatTheyExperience(t *testing.T) {
 		s.bitrate > 0 && s.delayMs > 0 && /^[0-9a-f]{32}$/.test(s.sessionId))`)
 
 	reader := admin.NewClient(c.ListAdminURLs(), signToken(t, c, auth.ScopeRead, ""))
-	var summary admin.ExperienceSummary
-	harness.WaitUntil(t, "four streams have reports", func() bool {
-		summary, _ = reader.GetExperience(t.Context(), 0)
-		return len(summary.Streams) >= 4
+	// A report omits what the player does not know at that moment, so the first one may lack a value.
+	harness.WaitUntil(t, "four streams have each value that their players send", func() bool {
+		summary, _ := reader.GetExperience(t.Context(), 0)
+		completeCount := 0
+		for _, stream := range summary.Streams {
+			isComplete := stream.Bitrate != nil && stream.Bitrate.Median > 50_000 && stream.StallsPerMinute != nil
+			switch stream.Name {
+			case "native", "library":
+				isComplete = stream.Bitrate != nil && stream.FirstFrameSeconds != nil && stream.DelaySeconds != nil
+			case "silent":
+				t.Fatalf("a player with sendsReports false has reported %+v", stream)
+			}
+			if isComplete {
+				completeCount++
+			}
+		}
+		return completeCount == 4
 	})
-	for _, stream := range summary.Streams {
-		isComplete := stream.Bitrate != nil && stream.Bitrate.Median > 50_000 && stream.StallsPerMinute != nil
-		if stream.Name == "native" || stream.Name == "library" {
-			isComplete = stream.Bitrate != nil && stream.FirstFrameSeconds != nil && stream.DelaySeconds != nil
-		}
-		if !isComplete || stream.Name == "silent" {
-			t.Errorf("got %+v", stream)
-		}
-	}
 
 	// The picture stands still while both halls are paused. Closing the player sends a report.
 	stallCount := runScript[int](p, "return players[0].getStats().stallCount")
