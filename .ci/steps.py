@@ -19,6 +19,7 @@ class Step:
     core_count: int
     command: str
     # Chromium is offline in a namespace that has only loopback. Such steps run one at a time, so that no ports collide.
+    # Each takes over the cores of the one before, so list them from the widest down.
     uses_host_network: bool = False
 
 
@@ -33,12 +34,12 @@ STEPS = [
     Step("video", 16, 'make test-video ARGS="-skip ^TestRealTime" VIDEO_PACKAGES=./test/video/...', True),
     Step("dashboard-cdn", 8, 'make test-video VIDEO_PACKAGES="./test/dashboard/... ./test/cdn/..."', True),
     Step("app", 4, "make test-video VIDEO_PACKAGES=./test/app/...", True),
-    Step("race", 8, "make test-race"),
+    Step("race", 12, "make test-race"),
+    Step("lint", 4, "make lint lint-scripts test-alerts && npm --prefix web run lint && npm --prefix web test"),
     # This also replays the corpus of each fuzz target. `make fuzz` draws new inputs, so it is no part of the gate.
     Step("unit", 8, "make test"),
     Step("operations", 8, "make test-operations"),
     Step("demo-chaos", 8, "bin/vokalo demo && bin/vokalo chaos --short --seed 1"),
-    Step("lint", 4, "make lint lint-scripts test-alerts && npm --prefix web run lint && npm --prefix web test"),
     make_scenario_step("everything", 3, "-tls"),
     make_scenario_step("queue", 3),
     make_scenario_step("churn", 3),
@@ -103,10 +104,14 @@ class Scheduler:
         self.runs[run.process.pid] = run
         return run
 
+    def waits_for_network(self, step: Step) -> bool:
+        others = [run.step for run in self.runs.values() if run.step is not FAULT_STEP]
+        return step.uses_host_network and any(other.uses_host_network for other in others)
+
     def start_steps(self) -> None:
         """Starts pending steps up to the first that lacks cores, but not those that wait for the host's network."""
         for step in list(self.pending_steps):
-            if step.uses_host_network and any(run.step.uses_host_network for run in self.runs.values()):
+            if self.waits_for_network(step):
                 continue
             core_count = min(step.core_count, self.core_count)
             if core_count > len(self.free_cores):
@@ -115,7 +120,7 @@ class Scheduler:
             self.add_run(step, core_count)
 
     def give_cores_to_faults(self) -> None:
-        """Call it once no step is pending. Each fault case makes its own network namespace."""
+        """Call it once no pending step needs the free cores. Each fault case makes its own network namespace."""
         self.fault_run = self.fault_run or self.add_run(FAULT_STEP, 0)
         process = self.fault_run.process
         if process.pid not in self.runs or process.stdin is None:
@@ -142,7 +147,7 @@ class Scheduler:
     def run_steps(self, runs_faults: bool) -> None:
         while True:
             self.start_steps()
-            if runs_faults and not self.pending_steps:
+            if runs_faults and all(self.waits_for_network(step) for step in self.pending_steps):
                 self.give_cores_to_faults()
             if not self.runs:
                 return

@@ -46,7 +46,7 @@ var sharedMutations = []mutation{
 		}),
 	combineEdits("priority", reachFailure,
 		returnEarly("internal/live/flow.go", "computePopularity(audience int) int", "0"),
-		returnEarly("internal/live/flow.go", "CompareRanks(a, b Rank) int", "0"),
+		returnEarly("internal/live/flow.go", "CompareRanks(a, b Rank) int", "cmp.Compare(a.Audience, b.Audience)"),
 		mutation{path: "internal/live/sitelink.go", original: "if isSpared || ", replacement: "if isSpared && false || "}),
 	combineEdits("process_queue", reachFailure+"|overload_ends_by_itself",
 		mutation{
