@@ -78,6 +78,7 @@ The drops at 8% and 16% are simulated stock players that lost all three holders.
 
 - That the displaced fit in all of the nominal free capacity. At 84% of it every edge stood at 97%, and 5 segments were missed: a viewer is 1.4% of these links, and playlists and catch-up take the rest. Lowering now begins at 80%, and not at two thirds.
 - That a running relay always answers within 200 ms. When a region's viewers return from their own outage, retransmissions fill its edges' queues, and probes were lost for up to 0.8 s. A peer that has just answered for its viewers gets 1.25 s.
+- That a peer always answers once before that. With half of all viewers offline for 2 s, 6 of 12 seeds lowered 1 to 11 of them. A relay that has suddenly lost viewers itself now allows every peer 1.25 s, which left 2 of 12.
 - That this was all of that case. Those edges also cut their link estimates, were demoted, and handed viewers off, which the rule for slow machines then lowered. That rule now needs demoted relays in two domains; with the condition on handoffs alone, a congested cloud relay still had two viewers lowered. The false cuts remain, and cost about 35 segments before and after.
 - That the hints show the free capacity. An unsteady relay advertises none, so during a shortage of the site's link a half-empty cluster looked full, and seed 4 lowered one viewer. A relay now also goes by its own free share.
 - That relays which hand viewers off for a lost upstream could be counted one by one. They answer probes, so no sample finds the rest, and the first viewers took the reserve: 11 and 58 misses. Each now counts as two.
