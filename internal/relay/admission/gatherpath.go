@@ -51,8 +51,8 @@ func (c *Controller) prefersOwnCopy(n *newcomer) bool {
 	return n.RoundTrip >= minCostlyRoundTrip && hasSpareCopies
 }
 
-// sparesRedirect reports whether n may take what is held for offline viewers, and needs only its own rate to be free.
-// Both rules matter only where newcomers wait. Elsewhere they would just send n to another relay.
+// sparesRedirect reports whether n needs only its own rate to be free, and not a typical newcomer's.
+// The latter keeps the order where newcomers wait. Elsewhere it would just send n to another relay.
 func (c *Controller) sparesRedirect(n *newcomer) bool {
 	hasQueue := n.Waited > 0 || c.queue.total.rate > 0 || c.cluster.queuedRatePerRelay > 0
 	return n.RoundTrip >= minDistantRoundTrip && n.rendition == 0 && !hasQueue && !c.ledger.IsLate()

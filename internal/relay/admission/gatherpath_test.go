@@ -44,21 +44,31 @@ func TestDistantViewerIsGatheredOnlyWhileCopiesMayBeScarce(t *testing.T) {
 	}
 }
 
-func TestDistantNewcomerTakesWhatIsHeldForOfflineViewersUnlessOthersWait(t *testing.T) {
-	c := newTestCluster(1, 1)
-	relay := c.relays["edge-0"]
-	c.tick()
-	relay.HoldForResume(&ledger.Entry{Cost: ledger.Cost{Rate: testRate}})
-	const distant, near = minDistantRoundTrip, time.Millisecond
-	for index, step := range []struct {
+func TestDistantNewcomerNeedsOnlyItsOwnRateUnlessOthersWait(t *testing.T) {
+	const distant, near, lowRate = minDistantRoundTrip, time.Millisecond, 0.001 * testRate
+	type step struct {
 		roundTrip time.Duration
 		expected  Action
-	}{{distant, Admit}, {near, Queue}, {distant, Queue}} {
-		request := ViewerRequest{Client: Client{Stream: "star", Pinned: true}, RoundTrip: step.roundTrip}
-		request.Cost.Kind, request.Rates = ledger.KindViewer, []float64{0.001 * testRate}
-		if action := relay.AdmitViewer(c.now, &request).Action; action != step.expected {
-			t.Errorf("at step %d, the action is %v, expected %v", index, action, step.expected)
+	}
+	for name, test := range map[string]struct {
+		freeRate float64 // beside the hold for offline viewers
+		steps    []step
+	}{
+		"less than a typical rate is free": {3 * lowRate, []step{{distant, Admit}, {near, Queue}, {distant, Queue}}},
+		"offline viewers need the rest":    {lowRate / 2, []step{{distant, Queue}}},
+	} {
+		c := newTestCluster(1, 1)
+		relay := c.relays["edge-0"]
+		request := ViewerRequest{Client: Client{Stream: "star", Pinned: true}, Rates: []float64{100 * lowRate}}
+		request.Cost.Kind = ledger.KindViewer
+		relay.AdmitViewer(c.now, &request) // sets the typical rate
+		heldRate := relay.GetFree(ledger.PriorityNewcomer) - test.freeRate
+		relay.HoldForResume(&ledger.Entry{Cost: ledger.Cost{Rate: heldRate}})
+		for index, step := range test.steps {
+			request.RoundTrip, request.Rates = step.roundTrip, []float64{lowRate}
+			if action := relay.AdmitViewer(c.now, &request).Action; action != step.expected {
+				t.Errorf("%s: at step %d, the action is %v, expected %v", name, index, action, step.expected)
+			}
 		}
-		c.tick()
 	}
 }

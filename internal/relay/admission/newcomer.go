@@ -140,7 +140,7 @@ func (c *Controller) hasCapacityForNewcomer(n *newcomer, revocableRate float64) 
 	}
 	free := c.getFree(n.priority) + revocableRate
 	if c.sparesRedirect(n) {
-		free, requiredRate = free+c.ledger.SumHolds(ledger.HoldOfflineViewers), min(requiredRate, cost.Rate)
+		requiredRate = min(requiredRate, cost.Rate)
 	}
 	if c.isOvertaking(n) {
 		free -= c.getOlderTicketsHold()
