@@ -81,6 +81,8 @@ type Report struct {
 	// and is negative by what the relay lacks for the newcomers that it expects.
 	UpgradeBacklog *UpgradeBacklog `json:"upgrade_backlog,omitempty"`
 	UpgradeFree    float64         `json:"upgrade_free,omitempty"`
+	// UpgradeStep replaces UpgradeBacklog in release 0001eadc. A quarter of those sessions began before it.
+	UpgradeStep int64 `json:"upgrade_step,omitempty"`
 
 	Checkpoint *CheckpointReport `json:"checkpoint,omitempty"` // of an origin
 	// AcceptsEpochRanges is set by an origin that opens every epoch of a grant. Release 0001eadc opens only the first.

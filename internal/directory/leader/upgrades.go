@@ -31,6 +31,9 @@ func (d *upgradeDemand) add(report *topology.Report) {
 	d.free += report.UpgradeFree
 	if report.UpgradeBacklog != nil {
 		d.backlogs = append(d.backlogs, report.UpgradeBacklog)
+	} else if step := report.UpgradeStep; step != 0 {
+		startTimes := [...]int64{0, step, step, step, step} // no later time is known to fit
+		d.backlogs = append(d.backlogs, &topology.UpgradeBacklog{WaitingRate: int64(report.Deficit), StartTimes: startTimes})
 	}
 }
 
