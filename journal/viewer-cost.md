@@ -15,7 +15,7 @@ The third full-size run's edges took 155 cores, against 95 in the second. In ste
 | Case | 0001eadc | The second run's build | Later |
 | --- | --- | --- | --- |
 | 2,600 native viewers at 1% of the bytes, µs per viewer-second | 19.9, 22.0, 25.4 | | 21.0, 22.1, 24.4 (583816fa) |
-| Two edges with 6,800 viewers and 40 sellers, CPU seconds, side by side | 8.10, 7.99, 8.51 | 8.59, 8.42, 8.63 | 8.58, 8.28 (b19d72b8) |
+| Two edges with 6,800 viewers and 40 sellers, CPU seconds, side by side | 8.10, 7.99, 8.51 | 8.59, 8.42, 8.63 | 8.58, 8.28, 8.63 (b19d72b8) |
 
 That run's edges refused up to 500,000 queued viewers for minutes, without a directory. That is the likely cause, and was not reproduced: four builds with a queue overloaded the cores that they shared.
 
@@ -38,7 +38,7 @@ All together, in µs per viewer-second. The three servers ran at the same time o
 | | Before | After | nginx | Ratio before | After |
 | --- | --- | --- | --- | --- | --- |
 | HLS | 171, 178, 195 | 136, 145, 168 | 190, 198, 238 | 1.11, 1.11, 1.22 | 1.41, 1.37, 1.41 |
-| Low-Latency HLS | 398, 403 | 329, 336 | 540, 554 | 1.36, 1.38 | 1.64, 1.65 |
+| Low-Latency HLS | 398, 403, 374 | 329, 336, 324 | 540, 554, 552 | 1.36, 1.38, 1.48 | 1.64, 1.65, 1.70 |
 
 Huge pages are collapsed by a goroutine, and only where 15/16 of a page is resident. Advising the whole heap would let a page fault wait for compaction, and undo what the runtime has returned to the system.
 
