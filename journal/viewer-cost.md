@@ -40,6 +40,9 @@ All together, in µs per viewer-second. The three servers ran at the same time o
 | HLS | 171, 178, 195 | 136, 145, 168 | 190, 198, 238 | 1.11, 1.11, 1.22 | 1.41, 1.37, 1.41 |
 | Low-Latency HLS | 398, 403, 374 | 329, 336, 324 | 540, 554, 552 | 1.36, 1.38, 1.48 | 1.64, 1.65, 1.70 |
 
+`make bench-browser` runs them in turn instead, for 4 s each. On six cores of that machine it gave 1.38, 1.37 and 1.45 for HLS, and 1.45, 1.41 and 1.63 for Low-Latency HLS, or 1.37 and 1.59 as ratios of the medians.
+**So 1.6 is not met.** No idle machine was measured. The 1.4 and 1.35 that the previous build had in the docs were from an idle one, and do not compare.
+
 Huge pages are collapsed by a goroutine, and only where 15/16 of a page is resident. Advising the whole heap would let a page fault wait for compaction, and undo what the runtime has returned to the system.
 
 ## What stands in the way
@@ -59,7 +62,7 @@ With the last three rows free, HLS would be at 1.8 times nginx on this machine. 
 
 | Option | Why |
 | --- | --- |
-| Read requests with `MSG_PEEK`, so that the response carries the ACK | That ACK is 9% of a Low-Latency viewer. But a part that waits over 40 ms for the link causes it anyway, from a timer, and more than half do here. The benchmark would charge that timer to its clients' cores, and show a gain that a relay does not have |
+| Read requests with `MSG_PEEK`, so that the response carries the ACK | That ACK is 9% of a Low-Latency viewer. But a part that waits over 40 ms for the link causes it anyway, from a timer, and about half do here. The benchmark would charge that timer to its clients' cores, and show a gain that a relay does not have |
 | Prefetch the cipher's state | About 3%, but it needs reflection on `crypto/tls` |
 | Poll every 20 or 40 ms | 3%, for up to 30 ms on each request |
 | Keep a session's steering manifest | It would hit only while the fleet's view is unchanged, as in a benchmark |
