@@ -40,8 +40,9 @@ type Still struct {
 type Search struct {
 	// Target is that segment. Those back to First, which has the same epoch, may supply its keyframe.
 	First, Target segment.Sequence
-	// The picture is the latest keyframe. If that precedes Target by over MaxKeyframeAge, it is Target's first frame.
-	MaxKeyframeAge time.Duration
+	// The picture is the latest keyframe. If that precedes Target by over MaxKeyframeAge, it is the first frame of the
+	// earliest segment within MaxFrameAge of Target, since that needs the fewest frames. MaxFrameAge is the smaller.
+	MaxKeyframeAge, MaxFrameAge time.Duration
 	// ReadSegment returns nil for a segment that is not stored.
 	ReadSegment func(segment.Sequence) (*segment.Segment, error)
 }
@@ -53,9 +54,9 @@ type frame struct {
 	captureTime time.Time
 }
 
-// FindStill returns the keyframe alone if the frames between it and the target are incomplete or too many.
+// FindStill returns the keyframe alone if the frames between it and the picture are incomplete or too many.
 func (s Search) FindStill() (Still, error) {
-	var following []frame // up to the target's first
+	var following []frame // up to the picture
 	var targetTime time.Time
 	followingSize, isComplete := 0, true
 	for distance := range segment.Sequence(min(s.Target-s.First+1, MaxSearchCount)) {
@@ -64,23 +65,30 @@ func (s Search) FindStill() (Still, error) {
 			return Still{}, err
 		}
 		keyframeIndex := findLastKeyframe(frames)
-		if distance == 0 && keyframeIndex < 0 && len(frames) > 0 {
-			frames, targetTime = frames[:1], frames[0].captureTime
-		}
 		frames = frames[max(keyframeIndex, 0):]
+		if len(frames) == 0 {
+			isComplete = false
+			continue
+		} else if distance == 0 {
+			targetTime = frames[0].captureTime
+		}
+		// The broadcaster chooses the capture times, so the segments are counted too.
+		age := max(targetTime.Sub(frames[0].captureTime), time.Duration(int(distance)-1)*time.Second)
+		isRecent := distance == 0 || age < s.MaxFrameAge
+		if isRecent && keyframeIndex < 0 {
+			frames, following, followingSize, isComplete = frames[:1], nil, 0, true
+		}
 		for _, next := range frames {
 			followingSize += len(next.Data)
 		}
 		isWithinLimits := followingSize <= maxFollowingSize && len(following)+len(frames) <= maxFollowingCount
-		if isComplete = isComplete && len(frames) > 0 && isWithinLimits; isComplete {
+		if isComplete = isComplete && isWithinLimits; isComplete {
 			following = slices.Concat(frames, following)
 		}
 		if keyframeIndex < 0 {
 			continue
 		}
-		// The broadcaster chooses the capture times, so the segments are counted too.
-		age := max(targetTime.Sub(frames[0].captureTime), time.Duration(int(distance)-1)*time.Second)
-		if isComplete && distance > 0 && age > s.MaxKeyframeAge {
+		if isComplete && age > s.MaxKeyframeAge {
 			return buildStill(following), nil
 		}
 		return buildStill(frames[:1]), nil

@@ -36,9 +36,10 @@ func TestStillIsTheLatestKeyframeOrAnUnbrokenRunFromIt(t *testing.T) {
 		holes := rapid.SliceOfN(rapid.IntRange(0, 40), 0, 2).Draw(r, "holes")
 		target := rapid.IntRange(0, 40).Draw(r, "target")
 		first := rapid.IntRange(0, target).Draw(r, "first")
+		maxFrameAge := rapid.SampledFrom([]time.Duration{0, 1500 * time.Millisecond}).Draw(r, "maxFrameAge")
 		found, err := Search{
 			First: segment.NewSequence(1, uint32(first)), Target: segment.NewSequence(1, uint32(target)),
-			MaxKeyframeAge: 2 * time.Second,
+			MaxKeyframeAge: 2 * time.Second, MaxFrameAge: maxFrameAge,
 			ReadSegment: func(sequence segment.Sequence) (*segment.Segment, error) {
 				if index := int(sequence.Index()); index < first {
 					r.Fatalf("segment %d was read", index)
@@ -61,11 +62,20 @@ func TestStillIsTheLatestKeyframeOrAnUnbrokenRunFromIt(t *testing.T) {
 		} else if keyframe < 0 {
 			return
 		}
-		last := target * framesPerSegment
+		getAge := func(number int) time.Duration {
+			if slices.Contains(holes, target) { // its capture time is unknown
+				return time.Duration(target-number/framesPerSegment-1) * time.Second
+			}
+			return time.Duration(target*framesPerSegment-number) * time.Second / framesPerSegment
+		}
+		last := (keyframe/framesPerSegment + 1) * framesPerSegment
+		for last < target*framesPerSegment && getAge(last) >= maxFrameAge {
+			last += framesPerSegment
+		}
 		isBroken := slices.ContainsFunc(holes, func(index int) bool {
-			return index > keyframe/framesPerSegment && index <= target
+			return index > keyframe/framesPerSegment && index <= last/framesPerSegment
 		})
-		if isBroken || last-keyframe <= 2*framesPerSegment {
+		if isBroken || getAge(keyframe) <= 2*time.Second {
 			last = keyframe
 		}
 		samples, err := ParseFile(found.File)

@@ -28,6 +28,8 @@ const (
 	maxConfirmedCount = 7
 	// maxLiveKeyframeAge leaves 2.5 s of that for the segment with the picture, and for the one that is not stored yet.
 	maxLiveKeyframeAge = maxConfirmedAge - 2500*time.Millisecond
+	// maxLiveFrameAge is the fourth segment before the latest.
+	maxLiveFrameAge = maxLiveKeyframeAge - 500*time.Millisecond
 )
 
 // PictureSubject says which picture is meant, and in which form.
@@ -197,7 +199,7 @@ func (s *session) findLiveStill(request PictureRequest, broadcast *segment.Broad
 		},
 	}
 	if request.Side > 0 {
-		search.MaxKeyframeAge = maxLiveKeyframeAge
+		search.MaxKeyframeAge, search.MaxFrameAge = maxLiveKeyframeAge, maxLiveFrameAge
 	}
 	found, err := search.FindStill()
 	if errors.Is(err, still.ErrNoKeyframe) { // the next one may come soon
