@@ -129,6 +129,10 @@ func indexEnds(history []event) map[string][]broadcastEnd {
 		switch {
 		case e.Kind == kindSent:
 			lastSent[e.Stream] = max(lastSent[e.Stream], e.Sequence)
+			// Only an expiry lies ahead, and a later epoch cancels it.
+			ends[e.Stream] = slices.DeleteFunc(ends[e.Stream], func(end broadcastEnd) bool {
+				return end.at > e.At && end.epoch < e.Sequence>>32
+			})
 		case e.Kind == kindAcked:
 			lastAcked[e.Stream] = max(lastAcked[e.Stream], e.Sequence)
 		case e.Kind == kindEndSent && e.Detail == "":
@@ -144,13 +148,18 @@ func indexEnds(history []event) map[string][]broadcastEnd {
 	return ends
 }
 
-// checkEnd allows an end only once the viewer's epoch or a later one was ended. The end record or the 410 must follow a
-// segment or a gap that covers what the viewer is owed, and every segment up to that epoch that is ever acked.
+// checkEnd allows an end only once the viewer's epoch or a later one was ended, or an exempt fault has outlasted the
+// time of an expiry. The end record or the 410 must follow a segment or a gap that covers what the viewer is owed, and
+// every segment up to that epoch that is ever acked.
 func checkEnd(history []event, report reportFunc) {
 	ends, windows := indexEnds(history), indexWindows(history)
 	ackTimes, sent := indexAckTimes(history), indexSentSegments(history)
+	progressTimes := map[string]time.Duration{} // of each viewer's join or latest segment
 	cursors, joins, epochs := map[string]uint64{}, map[string]event{}, map[string]uint64{}
 	for _, e := range history {
+		if e.Kind == kindJoined || e.Kind == kindSegment {
+			progressTimes[e.Client] = e.At
+		}
 		switch e.Kind {
 		case kindJoined:
 			joins[e.Client], epochs[e.Client] = e, e.Sequence>>32
@@ -172,9 +181,10 @@ func checkEnd(history []event, report reportFunc) {
 				return end.at <= e.At && end.epoch >= epochs[e.Client]
 			})
 			end := broadcastEnd{epoch: math.MaxUint32}
+			mayHaveExpired := windows.findAllowance(e.At).exempts(e.Stream) && e.At-progressTimes[e.Client] > minExpiryTime
 			if endIndex >= 0 {
 				end = ends[e.Stream][endIndex]
-			} else if !windows.findAllowance(e.At).exempts(e.Stream) {
+			} else if !mayHaveExpired {
 				report(e, "end of a broadcast that is on air")
 			}
 			hasJoinedLater := !hasCursor && joins[e.Client].At > sent[segmentKey{e.Stream, end.lastOwed, 0}].At

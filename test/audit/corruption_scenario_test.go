@@ -183,6 +183,27 @@ func TestFinalGapMayReachTheNextEpochOnlyAfterAnEnd(t *testing.T) {
 	}
 }
 
+func TestEndWithoutAnEndRecordNeedsAnExpiry(t *testing.T) {
+	const second = time.Second
+	left := event{At: second, Kind: kindFinished, Sequence: testEpoch, Detail: outcomeLeft}
+	exempt := event{At: second, Kind: kindWindow, Allowance: &allowance{IsExempt: true}}
+	for _, c := range []struct {
+		name             string
+		causes           []event
+		expectsViolation bool
+	}{
+		{"the publisher has left", []event{left}, false},
+		{"another has continued", []event{left, {At: 4 * second, Kind: kindSent, Sequence: 2 * testEpoch}}, true},
+		{"a long exempt fault", []event{exempt}, false},
+		{"a short exempt fault", []event{exempt, {At: 20 * second, Kind: kindSegment, Sequence: testEpoch}}, true},
+	} {
+		history := slices.Concat([]event{{Kind: kindJoined, Sequence: testEpoch}}, c.causes, []event{{At: 35 * second, Kind: kindEnded}})
+		if violations := listViolations(checkEnd, history); (len(violations) > 0) != c.expectsViolation {
+			t.Errorf("%s: the violations are %v", c.name, violations)
+		}
+	}
+}
+
 func TestHLSPlayerMayFailAtARelayOnlyByAPlaylistFromAfterItsReturn(t *testing.T) {
 	for playlistTime, expectsViolation := range map[time.Duration]bool{6 * time.Second: true, 8 * time.Second: false} {
 		history := append(buildScenarioHistory(),

@@ -79,6 +79,26 @@ func TestSlowRelayExplainsOnlyItsOwnViewersMisses(t *testing.T) {
 	}
 }
 
+func TestRejoinExplainsOnlyTheFirstSegmentOfAnEpoch(t *testing.T) {
+	s := &scenario.Scenario{Faults: []scenario.Fault{{Action: scenario.ActionDrain}}}
+	s.Viewers.Players.HLSLowLatency = 0.04
+	for detail, isExpected := range map[string]bool{
+		"missed 1 segments (and 0 allowed) from 257:0 (captured at 48.000, marked as a gap)": true,
+		"missed 1 segments (and 0 allowed) from 257:1 (captured at 48.000, marked as a gap)": false,
+		"missed 2 segments (and 0 allowed) from 257:0 (captured at 48.000, marked as a gap)": false,
+	} {
+		verdict := &verify.Report{
+			Violations: map[verify.Violation]int64{verify.MissedSegment: 2},
+			Examples:   map[verify.Violation][]verify.Example{verify.MissedSegment: {{AtS: 52, LastAtS: 52, Detail: detail}}},
+			Faults:     []verify.FaultMark{{StartS: 50, EndS: 55}},
+		}
+		names := findKnownIssues(s, deterministic.SharedLoads{}, verdict, []string{"missed_segment: 2"})
+		if (names != "") != isExpected {
+			t.Errorf("%q has the known issues %q, expected one: %v", detail, names, isExpected)
+		}
+	}
+}
+
 func TestFrequentExpectedFailuresFailASeries(t *testing.T) {
 	progress := &seriesProgress{Series: Series{Count: 200}, output: io.Discard}
 	for seed := range int64(6) {
