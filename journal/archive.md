@@ -35,6 +35,8 @@ A cluster that has granted no epoch now skips that wait.
 **A missed case.** The audit's scenario `archive` found backfills that were never acknowledged. A hall had missed their segments, and its peer had freed them before repair. The hall called them repairable for ever.
 It now answers a gateway's query from the catalog too. Holding the peer's log until repair would fill its disk in a long outage, and would not cover a replaced disk.
 
+**A hung bucket.** With the storage paused and 220 players retrying archived segments, each read held one of a relay's 16 slots for 10 s, and a rewind of a live show got 503 in 4 of 5 tries. A hall now lets one read probe a stalled storage, and fails the others at once. That left 1 of 5 failing, from the retries alone, so one stream now gets at most 12 of the slots.
+
 ## Ack latency
 
 `make bench-archive ARGS='-link-mbps 1500'`, on a machine and a disk that other work shared. Each cell has the p99 in ms of three rounds, without and with the archive.
@@ -50,5 +52,6 @@ The first two rows also differ in their cores. Through the page cache, `pread` t
 ## Not solved
 
 - Keeping a show whose first objects retention has just removed lists their segments at a hall whose catalog was rebuilt within the retention. They answer 404.
+- After both disks are lost, a show of which only a clip is left is listed without its end, since that was in an object that has expired.
 - A hall that returns after more than the retention uploads its old log again, which then lasts for another retention.
 - A sweep reads the whole listing: 43,000 pages for a full shard with 30 days. That was not measured at such a size.

@@ -138,7 +138,13 @@ func (t *term) findShow(
 	if err != nil {
 		return topology.Recording{}, err
 	}
-	show, err := t.newCatalog().FindShow(request.Context(), request.PathValue("name"), uint32(id))
+	name := request.PathValue("name")
+	show, isEnded, err := t.newCatalog().FindShow(request.Context(), name, uint32(id))
+	if isEnded { // the halls report that within reportTimeout
+		err = t.pollState(request.Context(), time.Now(), func(waited time.Duration) bool {
+			return t.state.GetGrantedShow(name) != show.Show || waited >= reportTimeout
+		})
+	}
 	if err = convertCatalogError(err); errors.Is(err, state.ErrNotFound) {
 		for _, known := range listKnown(orders) {
 			if known.Show == uint32(id) {

@@ -60,7 +60,7 @@ type Archive struct {
 	buffers       sync.Pool // of *[]byte, for objects
 	logReads      *budget.Limiter
 	uploadedBytes atomic.Uint64
-	readSlots     chan struct{}
+	reads         readGate
 
 	erasedVersions map[string]uint64 // topology.Deletion.Version by stream; owned by Erase
 	erasedVersion  atomic.Uint64
@@ -68,7 +68,7 @@ type Archive struct {
 
 // Open recovers the catalog. It does not contact the storage. The caller must call Close.
 func Open(options Options) (*Archive, error) {
-	a := &Archive{Options: options, readSlots: make(chan struct{}, maxReadCount), erasedVersions: map[string]uint64{}}
+	a := &Archive{Options: options, erasedVersions: map[string]uint64{}}
 	a.logReads = budget.NewLimiter(options.ReadRate)
 	a.progress.initialize()
 	a.ordersTime.Store(new(time.Time))

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"iter"
 	"math"
@@ -15,12 +14,8 @@ import (
 	"github.com/vokalo-live/vokalo/internal/origin/store"
 )
 
-const (
-	// maxReadCount reads for replay are in flight at once.
-	maxReadCount = 64
-	// readTimeout lets a failed read of a part, and then of its record, end within a relay's own timeout.
-	readTimeout = 4 * time.Second
-)
+// readTimeout lets a failed read of a part, and then of its record, end within a relay's own timeout.
+const readTimeout = 4 * time.Second
 
 // View implements history.Archive. It has the methods of store.Store for the log and the catalog together, and prefers
 // the log. Only the payloads of segments that the log has freed are read from the storage.
@@ -216,14 +211,12 @@ func (v *View) readObject(listed store.Entry, stub *store.Record, stored *locati
 	a := v.archive
 	ctx, cancel := context.WithTimeout(context.Background(), readTimeout)
 	defer cancel()
-	select {
-	case a.readSlots <- struct{}{}:
-		defer func() { <-a.readSlots }()
-	case <-ctx.Done():
-		return nil, fmt.Errorf("%w: %d reads of the archive are in flight", store.ErrDamaged, maxReadCount)
+	if err := a.reads.startRead(time.Now()); err != nil {
+		return nil, errors.Join(store.ErrDamaged, err)
 	}
 	name := a.Prefix + stored.getObjectID(stub).formatName()
 	data, err := a.Bucket.Read(ctx, name, int64(stored.Offset)+int64(offset), size)
+	a.reads.finishRead(time.Now(), err != nil && !errors.Is(err, fs.ErrNotExist))
 	isOld := a.Retention > 0 && a.getClusterTime().Sub(getUploadTime(listed)) > a.Retention
 	switch {
 	case !errors.Is(err, fs.ErrNotExist):

@@ -13,6 +13,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 	"github.com/vokalo-live/vokalo/internal/relay/hls"
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -129,10 +130,13 @@ func (s *Server) fetchSegment(ctx context.Context, key segmentKey) (*cachedSegme
 			return cached, nil
 		}
 		s.segments.removeValue(key)
-		if err := takeSlot(ctx, s.shortSlots); err != nil {
-			return nil, err
+		streamSlots := s.streamSlots[topology.HashString(key.stream)%uint64(len(s.streamSlots))]
+		for _, slots := range [...]chan struct{}{streamSlots, s.shortSlots} {
+			if err := takeSlot(ctx, slots); err != nil {
+				return nil, err
+			}
+			defer func() { <-slots }()
 		}
-		defer func() { <-s.shortSlots }()
 		stored, err := s.readUpstream(ctx, key)
 		if err != nil {
 			return nil, err

@@ -28,8 +28,10 @@ const (
 	// Requests that share a read of the halls count as one.
 	maxLongRequestCount  = 8
 	maxShortRequestCount = 16
-	slotTimeout          = time.Second
-	busyRetryAfter       = 2 * time.Second
+	// maxStreamReadCount of the latter read one stream's segments, so that a stream whose reads hang leaves some.
+	maxStreamReadCount = 12
+	slotTimeout        = time.Second
+	busyRetryAfter     = 2 * time.Second
 )
 
 // Options configures a Server. Every field is required.
@@ -67,6 +69,7 @@ type Server struct {
 	documentReads         batchGroup[string, *document]
 	pictures              pictureState
 	indexReads            batchGroup[indexKey, *history.IndexAnswer]
+	streamSlots           [64]chan struct{} // by the hash of the stream
 	childIndexSlots       chan struct{}
 	maxCachedFileSize     uint64
 	backlog               writeBacklog
@@ -84,6 +87,9 @@ func NewServer(options Options) *Server {
 		childIndexSlots: make(chan struct{}, maxShortRequestCount), maxCachedFileSize: maxCachedFileSize,
 		writeTurn: make(chan struct{}, 1), players: playerTable{ledger: options.Ledger},
 		findParent: func(key segmentKey) parent { return origins.findParent(options.NodeID, key) },
+	}
+	for index := range s.streamSlots {
+		s.streamSlots[index] = make(chan struct{}, maxStreamReadCount)
 	}
 	s.childReads = newReadLimiter(func() float64 { return min(s.Ledger.GetChildReplayRate(), math.MaxInt64) })
 	s.initializePictures()

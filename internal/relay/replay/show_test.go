@@ -135,7 +135,7 @@ func TestShowsOfTheFirstReleaseHaveIDs(t *testing.T) {
 		checkPictureCount(t, server, fmt.Sprint("/", ShowPrefix, id, "/", FileName), pictureCount)
 	}
 	server.fetch(t, "/"+ShowPrefix+"4/"+FileName, http.StatusNotFound)
-	show, err := (&Catalog{server.Server}).FindShow(t.Context(), "shop", 0)
+	show, _, err := (&Catalog{server.Server}).FindShow(t.Context(), "shop", 0)
 	if last := uint32(len(hall)); err != nil || show.Show != last || show.Span != segment.NewEpochSpan(last, last) {
 		t.Errorf("the latest show is %+v and %v, expected epoch %d under that ID", show, err, last)
 	}

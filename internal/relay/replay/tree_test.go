@@ -109,3 +109,31 @@ func TestDownloadsOfAShortFileShareItsSegments(t *testing.T) {
 	source.isDeleted.Store(true)
 	edge.fetch(t, "/1/"+FileName, http.StatusNotFound)
 }
+
+// hangingHall answers no read of the stream "other".
+type hangingHall struct{ *pagedHall }
+
+func (h hangingHall) readSegments(
+	ctx context.Context, stream string, first, last segment.Sequence, renditions history.Renditions,
+) ([]history.Result, error) {
+	if stream == "other" {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	return h.pagedHall.readSegments(ctx, stream, first, last, renditions)
+}
+
+func TestHangingReadsOfOneStreamLeaveSlotsToOthers(t *testing.T) {
+	source := hangingHall{newPagedHall(t, 10)}
+	synctest.Test(t, func(t *testing.T) {
+		server := newTestServer(t, 1e9, source)
+		defer time.Sleep(time.Hour) // until the server's timers have run
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		for index := range uint32(2 * maxShortRequestCount) {
+			go server.fetchSegment(ctx, segmentKey{"other", segment.NewSequence(1, index), 0})
+		}
+		time.Sleep(slotTimeout / 2)
+		server.fetchShared(t, server.token, "/1/0/0.m4s", http.StatusOK)
+	})
+}
