@@ -91,7 +91,7 @@ func adaptNodeCall[Request any](
 ) http.Handler {
 	return s.newLeaderHandler(func(t *term, ctx context.Context, peer auth.Identity, body []byte) ([]byte, error) {
 		var request Request
-		if err := protocol.ParseBody(body, &request); err != nil {
+		if err := protocol.ParseRequest(body, &request); err != nil {
 			return nil, fmt.Errorf("%w: %w", state.ErrInvalid, err)
 		}
 		reply, err := handle(t, ctx, peer, &request)
@@ -174,7 +174,7 @@ func (t *term) serveHeartbeat(ctx context.Context, peer auth.Identity, body []by
 	}
 	defer slot.release()
 	heartbeat := new(protocol.Heartbeat)
-	if err := cmp.Or(protocol.ParseBody(body, heartbeat), heartbeat.Unpack()); err != nil {
+	if err := cmp.Or(protocol.ParseRequest(body, heartbeat), heartbeat.Unpack()); err != nil {
 		return nil, fmt.Errorf("%w: %w", state.ErrInvalid, err)
 	}
 	if err := checkCaller(peer, heartbeat.NodeID); err != nil {

@@ -12,6 +12,9 @@ import (
 // MaxBodyBytes limits a body, before and after decompression.
 const MaxBodyBytes = 32 << 20
 
+// maxRequestValueCount is about what a real report of MaxBodyBytes has. Two bytes of an array can decode to a hundred.
+const maxRequestValueCount = 2_000_000
+
 // compressionThreshold is above a routine heartbeat and its reply, which are not worth the CPU time.
 const compressionThreshold = 4 << 10
 
@@ -46,21 +49,33 @@ func DecodeBody(source io.Reader, value any) error {
 	if err != nil {
 		return err
 	}
-	return ParseBody(data, value)
-}
-
-// ParseBody is DecodeBody for the result of ReadBody.
-func ParseBody(data []byte, value any) (err error) {
-	if bytes.HasPrefix(data, gzipMagic) {
-		var source io.Reader
-		if source, err = gzip.NewReader(bytes.NewReader(data)); err == nil {
-			data, err = ReadBody(source)
-		}
-	}
-	if err != nil {
+	if data, err = decompress(data); err != nil {
 		return err
 	}
 	return json.Unmarshal(data, value)
+}
+
+// ParseRequest is DecodeBody for a node's request, given the result of ReadBody.
+func ParseRequest(data []byte, value any) error {
+	data, err := decompress(data)
+	if err != nil {
+		return err
+	}
+	if bytes.Count(data, []byte(",")) >= maxRequestValueCount {
+		return fmt.Errorf("body has over %d values", maxRequestValueCount)
+	}
+	return json.Unmarshal(data, value)
+}
+
+func decompress(data []byte) ([]byte, error) {
+	if !bytes.HasPrefix(data, gzipMagic) {
+		return data, nil
+	}
+	reader, err := gzip.NewReader(bytes.NewReader(data))
+	if err != nil {
+		return nil, err
+	}
+	return ReadBody(reader)
 }
 
 // ReadBody reads up to MaxBodyBytes.

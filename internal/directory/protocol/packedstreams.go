@@ -3,7 +3,7 @@ package protocol
 import (
 	"cmp"
 	"encoding/binary"
-	"errors"
+	"fmt"
 	"math"
 	"math/bits"
 	"slices"
@@ -18,7 +18,10 @@ import (
 //
 // It has the fields of a stream that is simply on air. A report with any other field stays in Report.Streams.
 
-var errPackedStreams = errors.New("packed_streams is malformed")
+// maxPackedCount bounds the memory that Unpack allocates: a record of three bytes can stand for 400.
+const maxPackedCount = 1 << 17
+
+var errPackedStreams = fmt.Errorf("packed_streams is malformed, or has over %d records", maxPackedCount)
 
 // The indexes of packedFields.
 const (
@@ -104,8 +107,8 @@ func (h Heartbeat) Pack() *Heartbeat {
 	var packed []byte
 	var rest []topology.StreamReport
 	previousName := ""
-	for _, report := range slices.SortedFunc(slices.Values(h.Report.Streams), topology.CompareStreamReports) {
-		if fields := extractFields(&report); fields.describe(report) {
+	for index, report := range slices.SortedFunc(slices.Values(h.Report.Streams), topology.CompareStreamReports) {
+		if fields := extractFields(&report); fields.describe(report) && index-len(rest) < maxPackedCount {
 			packed, previousName = appendRecord(packed, previousName, report.Stream, &fields), report.Stream
 		} else {
 			rest = append(rest, report)
@@ -147,7 +150,7 @@ func (h *Heartbeat) Unpack() error {
 	}
 	reader, count := recordReader{data: h.PackedStreams}, len(rest)
 	for ; len(reader.data) > 0; count++ {
-		if !reader.readRecord() {
+		if !reader.readRecord() || count-len(rest) == maxPackedCount {
 			return errPackedStreams
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -46,6 +47,22 @@ func TestPackedHeartbeatLosesNoField(t *testing.T) {
 	})
 	if packedCount == 0 {
 		t.Error("no stream was packed")
+	}
+}
+
+func TestRequestsThatWouldExpandTooFarAreRefused(t *testing.T) {
+	const count = 200_000
+	if heartbeat := (protocol.Heartbeat{PackedStreams: make([]byte, 3*count)}); heartbeat.Unpack() == nil {
+		t.Errorf("%d packed records were accepted", count)
+	}
+	large := protocol.Heartbeat{HasStreams: true}
+	large.Report.Streams = make([]topology.StreamReport, count)
+	if packed := large.Pack(); packed.Unpack() != nil || len(packed.Report.Streams) != count {
+		t.Errorf("a node cannot report %d streams", count)
+	}
+	body := `{"report":{"streams":[` + strings.Repeat("{},", 3_000_000) + `{}]}}`
+	if protocol.ParseRequest([]byte(body), new(protocol.Heartbeat)) == nil {
+		t.Error("3 million empty reports were accepted")
 	}
 }
 
