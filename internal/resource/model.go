@@ -106,7 +106,7 @@ type Model struct {
 	meanUse      cpuUse   // of uses
 	// Moving averages, in cores.
 	used, waited, foreign float64
-	lowPriority           float64 // a part of foreign
+	lowPriority, stolen   float64 // parts of foreign
 	peakBusyCores         float64 // used+foreign without low-priority work; rises at once
 	measuredLoad          Load    // the load that those averages include
 }
@@ -212,6 +212,7 @@ func (m *Model) observeSupply(previous, current Sample, load *Load) {
 	m.waited += weight * ((current.WaitTime-previous.WaitTime).Seconds()/seconds - m.waited)
 	m.foreign += weight * ((current.ForeignTime-previous.ForeignTime).Seconds()/seconds - m.foreign)
 	m.lowPriority += weight * ((current.LowPriorityTime-previous.LowPriorityTime).Seconds()/seconds - m.lowPriority)
+	m.stolen += weight * ((current.StolenTime-previous.StolenTime).Seconds()/seconds - m.stolen)
 	// Each measurement misses some low-priority work. Siblings count at any priority, since they have viewers too.
 	lowPriorityCores := max(m.lowPriority, current.Siblings.LowPriorityCores)
 	busyCores := m.used + max(m.foreign-lowPriorityCores, min(m.foreign, current.Siblings.Cores))
