@@ -74,7 +74,8 @@ func (l *Ledger) Observe(now time.Time, evidence *Evidence) Estimates {
 	}
 	// A backlog of resumes, or of segments that came late, makes writes late too. Shedding viewers for it would only
 	// fill the others' reserves.
-	isCatchingUp := l.egress.observe(now, evidence.SentSize) > keptUpShare*l.GetReserved()
+	liveSize := evidence.SentSize - l.GetRecordingSize()
+	isCatchingUp := l.egress.observe(now, liveSize) > keptUpShare*l.GetReserved()
 	isLinkTheCause := l.GetReserved() > fullLinkShare*l.link.rate && l.resources.HasSpareCores(sample)
 	mayLackCPU := l.isLate && !isCatchingUp && !isLinkTheCause
 	condition := l.resources.Observe(sample, measuredLoad, mayLackCPU || isTickLate)
@@ -110,7 +111,7 @@ func (l *Ledger) RecordConnection(isRedirected bool) {
 	}
 }
 
-// egressMeter has the latest readings of Evidence.SentSize, oldest first.
+// egressMeter has the latest readings of the bytes sent for live streams, oldest first.
 type egressMeter [egressTickCount]struct {
 	at   time.Time
 	size float64
