@@ -39,6 +39,8 @@ type cluster struct {
 	// isInventoryPartial hides every instance from the planner, as a provider host that has never answered does.
 	isInventoryPartial bool
 
+	isAudienceUnknown bool
+
 	// isListPending withholds every list from the planner.
 	isListPending bool
 
@@ -181,7 +183,9 @@ func (c *cluster) runFor(seconds, demand float64) {
 		if c.afterReports != nil {
 			c.afterReports()
 		}
-		for _, action := range c.planner.Plan(c.getTime(), c.state.Observe(), c.getInventory()) {
+		observation := c.state.Observe()
+		observation.IsAudienceUnknown = c.isAudienceUnknown
+		for _, action := range c.planner.Plan(c.getTime(), observation, c.getInventory()) {
 			c.planner.CompleteAction(c.getTime(), action, c.performAction(action))
 		}
 	}

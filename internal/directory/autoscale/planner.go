@@ -221,7 +221,11 @@ func (p *Planner) planCapacity(now time.Time, t totals, observation Observation,
 		sales = nil
 	}
 	lead := p.boots.getDeadline()
-	need := p.estimateNeed(now, t, t.estimateCalendarDemand(now, sales, catalog, lead))
+	announced := t.estimateCalendarDemand(now, sales, catalog, lead)
+	if announced.isOpen && observation.IsAudienceUnknown {
+		announced.ordered = 0 // it would count the sale's viewers twice
+	}
+	need := p.estimateNeed(now, t, announced)
 	p.status.NeededCount, p.status.Quota = capacity.countInstances(need.rate), p.settings.Quota
 	target := capacity.limitCount(p.status.NeededCount, p.settings.Quota)
 	p.status.TargetCount = target

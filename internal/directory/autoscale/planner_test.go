@@ -322,6 +322,29 @@ func TestNewLeaderScalesWhileAProviderHostIsDown(t *testing.T) {
 	c.requireInstanceCount(0, 0)
 }
 
+func TestNewLeaderDoesNotOrderForAnOpenSalesAudienceAgain(t *testing.T) {
+	const audience = 12000
+	c := newCluster(t, reactive, makeBehavior(60, 20))
+	setKnownAudience := func(count int) {
+		sales := c.state.Observe().Sales
+		sales[0].CurrentViewers, c.isAudienceUnknown = count, count < audience
+		c.state.SetSales(sales)
+	}
+	c.addSale(100, 3600, audience)
+	c.runFor(100, baseDemand)
+	setKnownAudience(audience)
+	c.runFor(30, baseDemand+audience)
+	expected := len(c.ledger.Entries())
+	c.changeLeader()
+	for second := 1; second <= 4; second++ {
+		setKnownAudience(audience * second / 4)
+		c.runFor(1, baseDemand+audience)
+	}
+	if count := len(c.ledger.Entries()); count != expected {
+		t.Errorf("%d instances were launched, expected the earlier leader's %d", count, expected)
+	}
+}
+
 func TestShortTermsLaunchOnceWithoutAListOrCompleteReports(t *testing.T) {
 	c := newCluster(t, reactive, makeBehavior(40, 40))
 	c.isListPending = true

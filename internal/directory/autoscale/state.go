@@ -111,6 +111,8 @@ type Observation struct {
 	Sales  []Sale
 	// Catalog may be zero if there are no Sales.
 	Catalog Catalog
+	// IsAudienceUnknown is true while Sale.CurrentViewers may lack viewers that the relays' loads include.
+	IsAudienceUnknown bool
 	// IsUnconfirmed is true while the cluster may have had another directory, whose instances have no record in this one.
 	IsUnconfirmed bool
 }
