@@ -18,6 +18,8 @@ const (
 	maxPollInterval = 20 * time.Millisecond
 	// maxArrivalsPerPoll keeps a burst of joins from delaying reads.
 	maxArrivalsPerPoll = 64
+	// maxTimerTime does the same for a burst of timeouts.
+	maxTimerTime = 20 * time.Millisecond
 	// Closing a socket costs half as much as a join, and can wait. Beyond
 	// minClosesPerPoll it uses only the time left until the next poll.
 	minClosesPerPoll = 16
@@ -43,6 +45,7 @@ type loop struct {
 	// viewers holds every viewer that has arrived and not left. Each has one timer.
 	viewers []*viewer
 	timers  timerWheel
+	due     dueTimers
 	// sockets and objectLists, which has what each socket's next input needs, are indexed by descriptor.
 	sockets     []*socket
 	objectLists []prefetch.List
@@ -110,28 +113,21 @@ func (l *loop) call(function func()) {
 // run serves the viewers until the scenario or ctx ends.
 func (l *loop) run(ctx context.Context) {
 	defer close(l.stopped)
-	for previousPollAt := time.Duration(0); ctx.Err() == nil; {
-		// Timers run up to the instant before the poll, so that a viewer times out
-		// only after it has read whatever had arrived by then.
+	for ctx.Err() == nil {
 		pollAt := l.getNow()
 		if pollAt >= l.scenario.Duration() {
-			l.recordDelay(previousPollAt, pollAt)
+			l.recordDelay(l.due.waitingSince, pollAt)
 			if len(l.arrivals) > 0 {
 				l.recordDelay(l.arrivals[0].Arrival, pollAt)
 			}
 			return
 		}
 		l.serveSockets()
-		for _, v := range l.timers.takeDue(pollAt) {
-			v.handleTimer(pollAt)
-		}
-		// Input that just missed the previous poll may have waited until now.
-		l.recordDelay(previousPollAt, l.getNow())
-		previousPollAt = max(0, pollAt)
+		l.runTimers(pollAt)
 
 		nextPollAt := l.findNextPoll(pollAt)
 		arrivalCount := l.startArrivals(pollAt)
-		if arrivalCount == maxArrivalsPerPoll {
+		if arrivalCount == maxArrivalsPerPoll || len(l.due.viewers) > 0 {
 			nextPollAt = pollAt
 		}
 		l.runDeferredCalls()
@@ -142,6 +138,34 @@ func (l *loop) run(ctx context.Context) {
 		}
 		l.closeDeparted(arrivalCount, nextPollAt)
 		l.recordError(l.ticker.waitUntil(l.start.Add(nextPollAt)))
+	}
+}
+
+// dueTimers are the timers of one poll that have yet to run.
+type dueTimers struct {
+	viewers []*viewer
+	// They are due by pollAt, the instant before that poll, so a viewer times out only after it has read whatever had
+	// arrived by then. Input and timers that just missed the poll before have waited since waitingSince.
+	pollAt, waitingSince time.Duration
+}
+
+// runTimers leaves the timers beyond maxTimerTime to the next polls. Otherwise a worker that is short of CPU would
+// open connections for so long that those of its previous poll time out unread, and would never recover.
+func (l *loop) runTimers(pollAt time.Duration) {
+	due := &l.due
+	if len(due.viewers) == 0 {
+		*due = dueTimers{viewers: l.timers.takeDue(pollAt), pollAt: pollAt, waitingSince: max(0, due.pollAt)}
+	}
+	for deadline := l.getNow() + maxTimerTime; len(due.viewers) > 0; {
+		v := due.viewers[0]
+		due.viewers, v.timerSlot = due.viewers[1:], noSlot
+		if v.handleTimer(due.pollAt); v.now > deadline {
+			break
+		}
+	}
+	l.recordDelay(due.waitingSince, l.getNow())
+	if len(due.viewers) == 0 {
+		due.waitingSince = max(0, due.pollAt)
 	}
 }
 
