@@ -219,3 +219,53 @@ held at 3.4 of its 8 cores throughout. Segments left the site up to 4 s late, 1.
 An edge host needed 2.0 cores, where the earlier runs' needed 3.2 to 4.0.
 
 So a host is safe below about 3 cores. The full run keeps 100 hosts for edges and viewers, and spreads the site: 5 for the directory, 12 for origins, 16 for central relays and 8 for sellers. No host is selected.
+
+## Fourth run, on d791e8d8
+
+**Seed 5926 met every limit of the file, but was void and would have failed.** Stalls excused 0.0206 of the viewer-seconds, 83% of them on two hosts, and with them 4.13 million misses and 87,055 drops.
+Beyond those, 13,738 segments were missed against 395 million on time, 884 sessions were lowered and 18 dropped. No acknowledged segment was lost, and none was out of order. It cost 187 core-hours.
+
+A load worker on one of those two hosts ran out of descriptors, so that host wrote no record of its nodes and `vokalo verify` refuses the run. The figures come from a copy with an empty record in its place, which omits one cloud relay.
+
+Goodput was 0.981 and 0.964, reach 0.964, the acknowledged share 0.995 and the join answer's p99 0.87 s. 2.19 million viewers and 39,958 sellers were on at once. The cloud cost 24,167 node-seconds of 30,000.
+The leader changed once, at its pause. 31 edge hosts lost a quarter of their CPU for 10 s.
+
+| Until | Seconds | Limit | How the limit is counted |
+| --- | --- | --- | --- |
+| 98% are admitted, from the opening | 47 | 42 | As in the first run |
+| 98% have their rendition | 84 | 67 | The same |
+| The last cloud relay is returned, from the start of the fall | 37 | 11 | The same |
+
+| Phase | Machines | Half | 90% | Last | Why the last were last |
+| --- | --- | --- | --- | --- | --- |
+| An edge is 90% reserved, s after the opening | 594 | 13.0 | 14.0 | 19.0 | A host with 20% of steal time |
+| A cloud relay that later booted is ordered | 127 | 3.6 | 4.2 | 14.6 | The end of the ramp |
+| It has booted | 127 | 58.6 | 81.6 | 82.2 | A boot of 78 s |
+| It is 90% reserved, s after its boot | 125 | 4.4 | 9.8 | 13.3 | A host with 39% of steal time |
+| It is returned, s after the fall began | 123 | 31.6 | 36.2 | 37.6 | The policy's wait |
+
+A segment arrives after 0.41 s at the median, and 1.20 s at p99. A join is answered in 0.08 s and 0.87 s, and the wait including the queue is 27.4 s at p99.
+
+| Hosts, from 70 to 210 s | Computing | Kernel | Waiting for disk | Stolen | Idle | A quarter stolen for 10 s | Cores of the nodes; cores' worth waiting to run |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 99 with edges, cloud relays and viewers | 9% | 28% | 0% | 10% | 53% | 31 hosts | 109; 90 |
+| 16 with central relays | 10% | 24% | 0% | 7% | 60% | 3 | 19; 9 |
+| 12 with origins (disks 13% busy) | 9% | 13% | 0.7% | 16% | 60% | 5 | 14; 13 |
+| 5 with the directory | 3% | 3% | 0% | 2% | 92% | 1 | 1.4; 0.1 |
+
+The laboratory took 45 cores for clients and 78 for batching packets. The edges took 88.
+
+### Causes
+
+| Finding | Evidence | State |
+| --- | --- | --- |
+| **Two hosts never recovered** | They opened 1.3 and 2.2 million connections, where 90,000 is usual, and had seconds without one segment on time until the fall. One stayed so with only 11% of steal time. All eight workers were always runnable, and one poll took up to 7.9 s | A worker ran all due timeouts before it read again, so each new connection timed out unread. It now reads after 20 ms of timers, and the rest count as a stall |
+| One of them had 39,000 viewers, where 21,000 is usual | Its region has twice the sale's weight | The layout now gives such a host fewer edges |
+| Relays filled on a host that was known to be full | The other host had half of its CPU stolen and a tenth idle from 76 s, and its edges filled until 83 s. After their penalty they and two new cloud relays filled again, at 115 to 127 s | The shared limit of a host applied only once relays used a third of all cores, which they could not get. Steal time now counts towards that third |
+| The misses that count are at relays on starved hosts | Two thirds were at six hosts, mostly of viewers from other hosts, in the seconds in which a host filled | Open. A full link leaves 1.7 s from the first late write to the deadline |
+| Lowered sessions | They began at 130 s, when both hosts failed together | Two hosts are twice the failover reserve |
+
+## Question of the fifth run
+
+Does a starved host recover, and is the run then valid? Without the two hosts, the fourth run would have excused 0.0036.
+The rehearsal has 16 hosts. It restricts one host to one core for 10 s with the old and the new build, and runs `flash-sale` and `announced-sale`, which have the tightest limits on node-seconds.

@@ -43,10 +43,17 @@ on a full link takes a quarter of a second without sending, a third of the windo
 A relay that has just shed viewers has the most free capacity, so it drew the handoffs of the others on its host. `relay.rack` now defaults to the advertised host, and a handoff for overload tries that rack last.
 The default also keeps a viewer's first fallback, and a group's second parent, off that host. Its gain was not measured alone.
 
+## A load worker that could not recover
+
+In [the fourth full-size run](full-size-runs.md#fourth-run-on-d791e8d8) two hosts stayed in a storm of reconnects for over 100 s. A worker ran every due timeout before it polled again. Once that took longer than an attempt's timeout,
+each new connection timed out unread and was opened again. A worker now polls after 20 ms of timers. The timers that wait count as a stall, so nothing more is excused for the same delay.
+
+On real hosts, one with 24,000 viewers had one core for 10 s and then three. The old build recovered in one run, and in the other never did and lost a worker. The new one recovered in both, once with two relapses.
+
 ## The edges did not become slower
 
 They took 155 cores in the third full-size run and 95 in the second. The two builds, side by side on the same cores with three full edges, took 0.42, 0.43 and 0.44 cores against 0.42 three times.
-The third run's edges also had a queue of 450,000 viewers and 30,000 retrying sellers for two minutes, and 79 changes of the leader.
+The third run's edges also had a queue of 450,000 viewers and 30,000 retrying sellers for two minutes, and 79 changes of the leader. Without those, the fourth run's took 88.
 
 ## Not done
 
