@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// The bucket of a wait is waitBucketScale times the root of its seconds: 0 is a first attempt, 8 is 1 s, 40 is 25 s.
+	// The bucket of a wait is waitBucketScale times the root of its seconds: 0 is a first attempt, and 40 is 25 s.
 	waitBucketScale = 8
 	// WaitBucketCount buckets cover the lifetime of a ticket.
 	WaitBucketCount = 24 * waitBucketScale

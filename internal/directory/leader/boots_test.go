@@ -24,7 +24,8 @@ func TestBootsCoverTheQueueInABoundedList(t *testing.T) {
 			rate += boot.Rate
 		}
 		if rate != expectedRate || len(tracker.boots) > maxBootCount {
-			t.Errorf("a queue of %g gets %d boots with a rate of %d, expected %d", queuedRate, len(tracker.boots), rate, expectedRate)
+			t.Errorf("a queue of %g gets %d boots with a rate of %d, expected %d",
+				queuedRate, len(tracker.boots), rate, expectedRate)
 		}
 	}
 }

@@ -33,7 +33,8 @@ func (d *upgradeDemand) add(report *topology.Report) {
 		d.backlogs = append(d.backlogs, report.UpgradeBacklog)
 	} else if step := report.UpgradeStep; step != 0 {
 		startTimes := [...]int64{0, step, step, step, step} // no later time is known to fit
-		d.backlogs = append(d.backlogs, &topology.UpgradeBacklog{WaitingRate: int64(report.Deficit), StartTimes: startTimes})
+		backlog := topology.UpgradeBacklog{WaitingRate: int64(report.Deficit), StartTimes: startTimes}
+		d.backlogs = append(d.backlogs, &backlog)
 	}
 }
 

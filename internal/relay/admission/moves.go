@@ -19,8 +19,8 @@ const (
 	// A client that has not followed a handoff is asked again after askInterval, or in a drain or an urgent
 	// demand after leavingTime.
 	askInterval = 3 * time.Second
-	// A relay whose viewers wait for upgrades frees startHeadroomShare of its link beyond them. Its next newcomers would
-	// otherwise start low too, while other relays are half empty.
+	// A relay whose viewers wait for upgrades frees startHeadroomShare of its link beyond them. Its next newcomers
+	// would otherwise start low too, while other relays are half empty.
 	startHeadroomShare = 0.02
 )
 

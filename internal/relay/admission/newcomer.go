@@ -84,7 +84,8 @@ func (c *Controller) checkQueueOrder(n *newcomer) {
 	order := &c.queue.allStreams
 	n.priority = ledger.PriorityCrowd
 	if !c.popularity.isDominant(n.streamHash) {
-		order, n.priority, n.isPassing = &c.queue.smallStreams, ledger.PriorityNewcomer, c.popularity.hasDominantStream()
+		order, n.priority = &c.queue.smallStreams, ledger.PriorityNewcomer
+		n.isPassing = c.popularity.hasDominantStream()
 	}
 	n.hasReachedMinimumWait = order.hasWaitedEnough(n.Waited, c.isOvertaking(n))
 }

@@ -36,7 +36,8 @@ func TestEstimateFollowsThePositionInAQueueThatMoves(t *testing.T) {
 		relay.queue.turnover.observe(TickInterval, &relay.cluster.queue, rate)
 	}
 	for waited := 0.0; waited < queueAge; waited += 8 {
-		estimate := relay.estimateTicketWait(c.now, Client{Waited: scaleDuration(time.Second, waited)}, time.Second).Seconds()
+		client := Client{Waited: scaleDuration(time.Second, waited)}
+		estimate := relay.estimateTicketWait(c.now, client, time.Second).Seconds()
 		if expected := queueAge - waited; math.Abs(estimate-expected) > max(3, 0.1*expected) {
 			t.Errorf("after %.0f s the estimate is %.1f s, expected about %.0f s", waited, estimate, expected)
 		}
@@ -55,7 +56,8 @@ func TestEstimateIsTheBootThatReachesThePosition(t *testing.T) {
 	for waitedSeconds, expectedSeconds := range map[time.Duration]time.Duration{90: 10, 70: 10, 60: 30, 35: 30, 5: 80} {
 		estimate := relay.estimateTicketWait(c.now, Client{Waited: waitedSeconds * time.Second}, time.Second)
 		if (estimate - expectedSeconds*time.Second - fillTime).Abs() > time.Second {
-			t.Errorf("after %d s the estimate is %v, expected %d s and %v", waitedSeconds, estimate, expectedSeconds, fillTime)
+			t.Errorf("after %d s the estimate is %v, expected %d s and %v",
+				waitedSeconds, estimate, expectedSeconds, fillTime)
 		}
 	}
 }
@@ -66,7 +68,8 @@ func TestEstimateMovesSmoothlyFromWhatTheClientWasTold(t *testing.T) {
 	for _, untilCapacity := range []time.Duration{time.Second, 200 * time.Second} {
 		relay.cluster.queue, relay.cluster.usableFree = newWaitHint(1), 0
 		relay.cluster.queue.Boots = []topology.Boot{{ReadyIn: untilCapacity, Rate: testRate}}
-		if estimate := relay.estimateTicketWait(c.now, client, time.Second); estimate < 30*time.Second || estimate > 55*time.Second {
+		estimate := relay.estimateTicketWait(c.now, client, time.Second)
+		if estimate < 30*time.Second || estimate > 55*time.Second {
 			t.Errorf("with a boot in %v, an estimate of 40 s becomes %v", untilCapacity, estimate)
 		}
 	}

@@ -12,7 +12,8 @@ const (
 	turnoverSampleCount  = 150
 	minTurnoverSmoothing = 8 * time.Second
 	maxTurnoverSmoothing = time.Minute
-	// A crowd that has just arrived leaves ever faster. So a rise beyond turnoverNoiseShare is continued, by trendFactor.
+	// A crowd that has just arrived leaves ever faster. So a rise beyond turnoverNoiseShare is continued,
+	// by trendFactor.
 	turnoverNoiseShare = 0.05
 	trendFactor        = 1.5
 )

@@ -27,7 +27,8 @@ func TestUpgradeBacklogIsWithinAnEighthOfItsSessions(t *testing.T) {
 		}
 		upgradedBefore := start.Add(-20 * time.Second)
 		backlog, total := computeUpgradeBacklog(slices.Clone(sessions), upgradedBefore), sumBefore(start)
-		for limit := upgradedBefore.Add(-time.Millisecond); limit.Before(start.Add(time.Second)); limit = limit.Add(time.Second) {
+		end := start.Add(time.Second)
+		for limit := upgradedBefore.Add(-time.Millisecond); limit.Before(end); limit = limit.Add(time.Second) {
 			got, expected := backlog.SumRateBefore(limit.UnixMilli()), max(sumBefore(limit), sumBefore(upgradedBefore))
 			if math.Abs(got-expected) > total/8 {
 				t.Fatalf("seed %d: SumRateBefore(%v) = %.0f, expected %.0f of %.0f", seed, limit, got, expected, total)
