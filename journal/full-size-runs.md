@@ -269,3 +269,6 @@ The laboratory took 45 cores for clients and 78 for batching packets. The edges 
 
 Does a starved host recover, and is the run then valid? Without the two hosts, the fourth run would have excused 0.0036.
 The rehearsal has 16 hosts. It restricts one host to one core for 10 s with the old and the new build, and runs `flash-sale` and `announced-sale`, which have the tightest limits on node-seconds.
+
+The [new build recovered](starved-hosts.md#a-load-worker-that-could-not-recover) in both of its runs. `flash-sale` passed with 3,078 of 3,260 node-seconds, 98% admitted after 44 s and at their rendition after 74 s.
+`announced-sale` passed with 3,317 of 3,570, and nobody queued. That cost 21 core-hours. The full run has a new seed, and 124 hosts for edges and viewers in place of 100.
