@@ -43,7 +43,8 @@ func (c *cluster) startStorage() string {
 		status, _ := c.fetchURL("POST", storage.publicURL+bucketPath+"/", "")
 		return status == http.StatusCreated || status == http.StatusConflict
 	})
-	const format = "\n  archive: {bucket: %s, endpoint: 'http://%s', local_retention: 4s, access_key_id: %s, secret_access_key: %s}"
+	const format = "\n  archive: {bucket: %s, endpoint: 'http://%s', local_retention: 4s, " +
+		"access_key_id: %s, secret_access_key: %s}"
 	return fmt.Sprintf(format, filepath.Base(bucketPath), addresses["s3"], accessKeyID, secretAccessKey)
 }
 

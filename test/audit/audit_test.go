@@ -167,7 +167,8 @@ func (w *workload) runTour(disturb func()) bool {
 	return true
 }
 
-// logSummary prints, for each window, the longest delay of a viewer that reads at full speed, and the audit's own stall.
+// logSummary prints, for each window, the longest delay of a viewer that reads at full speed, and the audit's own
+// stall.
 func logSummary(t *testing.T, history []event) {
 	type row struct {
 		segmentCount, missCount, resumeCount, queuedCount int
@@ -202,7 +203,8 @@ func logSummary(t *testing.T, history []event) {
 	for _, window := range windows {
 		r := rows[window.At]
 		fmt.Fprintf(table, "%.1f s\t%s\t%d\t%d\t%.2f s\t%d\t%d\t%.2f s\n", window.At.Seconds(), window.Detail,
-			r.segmentCount, r.missCount, r.longestDelay.Seconds(), r.resumeCount, r.queuedCount, r.longestStall.Seconds())
+			r.segmentCount, r.missCount, r.longestDelay.Seconds(), r.resumeCount, r.queuedCount,
+			r.longestStall.Seconds())
 	}
 	table.Flush()
 	t.Logf("events: %v\n%s", countEvents(history), &text)

@@ -129,7 +129,8 @@ func checkDeadlines(history []event, report reportFunc) {
 				allowedCount = cmp.Or(allowance.MissCount, math.MaxInt)
 			}
 			if missCounts[key]++; missCounts[key] > allowedCount {
-				report(miss, "%s is missing or late, beyond %d such segments", formatSequence(miss.Sequence), allowedCount)
+				report(miss, "%s is missing or late, beyond %d such segments", formatSequence(miss.Sequence),
+					allowedCount)
 			}
 		}
 	}
@@ -143,7 +144,8 @@ func checkDisplacements(history []event, report reportFunc) {
 		if e.Kind != kindDisplaced || e.Class != classNormal && e.Class != classFlexible || raise == raiseAny {
 			continue
 		}
-		if allowance := windows.findAllowance(e.At); !allowance.exempts(e.Stream) || allowance.ProtectedStream == e.Stream {
+		allowance := windows.findAllowance(e.At)
+		if !allowance.exempts(e.Stream) || allowance.ProtectedStream == e.Stream {
 			report(e, "an admitted viewer was queued")
 		}
 	}
@@ -169,14 +171,16 @@ func checkContinuity(history []event, report reportFunc) {
 				nextOwed[e.Client] = lastSent[e.Stream] + 1
 			}
 		case kindSegment:
-			if next, isSent := sent[segmentKey{e.Stream, nextOwed[e.Client], 0}]; isSent && next.Sequence < e.Sequence && e.At-next.Since > maxDelay {
+			next, isSent := sent[segmentKey{e.Stream, nextOwed[e.Client], 0}]
+			if isSent && next.Sequence < e.Sequence && e.At-next.Since > maxDelay {
 				report(e, "no segment for %v", e.At-next.Since)
 			}
 			nextOwed[e.Client] = e.Sequence + 1
 		case kindPart:
 			lastParts[e.Client] = e.Sequence
 		case kindGap:
-			if first, isEnded := firstAfterEnd[e.Stream]; isEnded && e.Sequence >= first && e.Last == e.Sequence && lastParts[e.Client] == e.Sequence {
+			first, isEnded := firstAfterEnd[e.Stream]
+			if isEnded && e.Sequence >= first && e.Last == e.Sequence && lastParts[e.Client] == e.Sequence {
 				continue
 			}
 			if e.Detail != "restart" || e.Sequence>>32 == (e.Last+1)>>32 || e.Last&math.MaxUint32 != math.MaxUint32 {

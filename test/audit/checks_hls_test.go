@@ -6,7 +6,8 @@ import (
 	"time"
 )
 
-// checkPlaylists refuses 404, 400 and 401 within a session, and numbers that fall or jump between two playlists of one holder.
+// checkPlaylists refuses 404, 400 and 401 within a session, and numbers that fall or jump between two playlists of one
+// holder.
 func checkPlaylists(history []event, report reportFunc) {
 	previousPlaylists := map[string]event{}
 	for _, e := range history {
@@ -88,7 +89,8 @@ func checkHLSNumbers(history []event, report reportFunc) {
 	}
 }
 
-// checkHLSRendition refuses a step down within an epoch. A variant follows its index through a ladder that lacks its name.
+// checkHLSRendition refuses a step down within an epoch. A variant follows its index through a ladder that lacks its
+// name.
 func checkHLSRendition(history []event, report reportFunc) {
 	payloads, windows, previous := indexPayloads(history), indexWindows(history), map[string]event{}
 	for _, e := range history {
@@ -96,8 +98,10 @@ func checkHLSRendition(history []event, report reportFunc) {
 			continue
 		}
 		original, isSent := payloads.findOriginal(e)
-		isLowered := original.getEpochKey() == previous[e.Client].getEpochKey() && original.Rendition < previous[e.Client].Rendition
-		if allowance := windows.findAllowance(e.At); isSent && isLowered && !allowance.exempts(e.Stream) && allowance.LostRelays == nil {
+		isSameEpoch := original.getEpochKey() == previous[e.Client].getEpochKey()
+		isLowered := isSameEpoch && original.Rendition < previous[e.Client].Rendition
+		allowance := windows.findAllowance(e.At)
+		if isSent && isLowered && !allowance.exempts(e.Stream) && allowance.LostRelays == nil {
 			report(e, "rendition %d follows %d", original.Rendition, previous[e.Client].Rendition)
 		}
 		previous[e.Client] = original
@@ -105,7 +109,8 @@ func checkHLSRendition(history []event, report reportFunc) {
 }
 
 // checkHLSSession requires that a player of classHLS keeps its session and its position. No request of a player of
-// classLiveHLS may fail at a relay that was removed in the same window, unless its playlist is from after that one's return.
+// classLiveHLS may fail at a relay that was removed in the same window, unless its playlist is from after that one's
+// return.
 func checkHLSSession(history []event, report reportFunc) {
 	returnTimes, playlistTimes := map[string]time.Duration{}, map[string]time.Duration{}
 	for _, e := range history {
@@ -136,7 +141,8 @@ func checkHLSDeadlines(history []event, report reportFunc) {
 		deadline := missed.Since + maxDelay
 		allowance := windows.findAllowance(deadline)
 		lacksPicture := isVideoStream(e.Stream) && missed.FrameCount == 0 // docs/hls.md omits such a last segment
-		if !allowance.exempts(e.Stream) && !allowance.ExemptsHLS && !lacksPicture && !deletions.covers(missed, deadline) {
+		isExempt := allowance.exempts(e.Stream) || allowance.ExemptsHLS
+		if !isExempt && !lacksPicture && !deletions.covers(missed, deadline) {
 			report(e, "missed sequence %s, due at %v", formatSequence(missed.Sequence), deadline)
 		}
 	}

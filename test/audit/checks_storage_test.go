@@ -77,14 +77,16 @@ func checkDurability(history []event, report reportFunc) {
 			for rendition := range max(1, len(sent[e.getKey()].Ladder)) {
 				key := storedKey{segmentKey{e.Stream, e.Sequence, rendition}, read.Client}
 				if e.At < read.At && !isStored[key] && !deletions.covers(e, read.At) {
-					report(e, "rendition %d of an acked segment is not in hall %s at %v", rendition, read.Detail, read.At)
+					report(e, "rendition %d of an acked segment is not in hall %s at %v", rendition, read.Detail,
+						read.At)
 				}
 			}
 		}
 	}
 }
 
-// checkAckTiming refuses an ack if the segment was incomplete, or if a hall of its shard was down from before it was sent.
+// checkAckTiming refuses an ack if the segment was incomplete, or if a hall of its shard was down from before it was
+// sent.
 func checkAckTiming(history []event, report reportFunc) {
 	shards, hasSeveralShards := map[epochKey]uint64{}, false
 	for _, e := range history {
@@ -110,7 +112,8 @@ func checkAckTiming(history []event, report reportFunc) {
 			shard, isShardKnown := shards[e.getEpochKey()]
 			for _, outage := range outages {
 				if outage.At < sendTime && (!hasSeveralShards || isShardKnown && shard == outage.Index) {
-					report(e, "ack of a segment sent at %v, although %s is down since %v", sendTime, outage.Node, outage.At)
+					report(e, "ack of a segment sent at %v, although %s is down since %v", sendTime, outage.Node,
+						outage.At)
 				}
 			}
 		}
@@ -223,7 +226,8 @@ func checkReplays(history []event, report reportFunc) {
 		}
 		listed, isClip := e.Listed, e.Detail == "clip"
 		if e.Listed = nil; isClip { // the bounds are not part of the clip, and the report needs no list
-			listed = slices.Concat([]listedSegment{{Sequence: e.Sequence - 1}}, listed, []listedSegment{{Sequence: e.Last + 1}})
+			listed = slices.Concat([]listedSegment{{Sequence: e.Sequence - 1}}, listed,
+				[]listedSegment{{Sequence: e.Last + 1}})
 		}
 		for index := 1; index < len(listed); index++ {
 			previous, next := listed[index-1].Sequence, listed[index]

@@ -10,7 +10,8 @@ import (
 
 const (
 	maxDelay = 4 * time.Second
-	// minExpiryTime is the 30 s for which viewers wait for a publisher, less the time in which it notes that it has left.
+	// minExpiryTime is the 30 s for which viewers wait for a publisher, less the time in which it notes that it has
+	// left.
 	minExpiryTime = 30*time.Second - 500*time.Millisecond
 	// maxPublisherSilence is the time after which a silent publisher no longer keeps its relay from being removed.
 	maxPublisherSilence = 16 * time.Second
@@ -140,7 +141,8 @@ func indexEnds(history []event) map[string][]broadcastEnd {
 		case e.Kind == kindEndSent:
 			ends[e.Stream] = append(ends[e.Stream], broadcastEnd{e.At, e.Sequence >> 32, lastAcked[e.Stream]})
 		case e.Kind == kindFinished && e.Detail == outcomeLeft:
-			ends[e.Stream] = append(ends[e.Stream], broadcastEnd{e.At + minExpiryTime, e.Sequence >> 32, lastAcked[e.Stream]})
+			ends[e.Stream] = append(ends[e.Stream],
+				broadcastEnd{e.At + minExpiryTime, e.Sequence >> 32, lastAcked[e.Stream]})
 		case e.Kind == kindDeleted:
 			ends[e.Stream] = append(ends[e.Stream], broadcastEnd{at: e.Since, epoch: e.Sequence >> 32})
 		}
@@ -181,7 +183,8 @@ func checkEnd(history []event, report reportFunc) {
 				return end.at <= e.At && end.epoch >= epochs[e.Client]
 			})
 			end := broadcastEnd{epoch: math.MaxUint32}
-			mayHaveExpired := windows.findAllowance(e.At).exempts(e.Stream) && e.At-progressTimes[e.Client] > minExpiryTime
+			isExempt := windows.findAllowance(e.At).exempts(e.Stream)
+			mayHaveExpired := isExempt && e.At-progressTimes[e.Client] > minExpiryTime
 			if endIndex >= 0 {
 				end = ends[e.Stream][endIndex]
 			} else if !mayHaveExpired {

@@ -57,7 +57,8 @@ func (p *cloudProvider) ServeHTTP(writer http.ResponseWriter, request *http.Requ
 		for _, instance := range p.instances {
 			instances = append(instances, instance)
 		}
-		_ = json.NewEncoder(writer).Encode(map[string]any{"instances": instances}) // the directory repeats a failed request
+		// The directory repeats a failed request.
+		_ = json.NewEncoder(writer).Encode(map[string]any{"instances": instances})
 	case request.Method == http.MethodPut && instance == nil:
 		p.launchInstance(id, request.Header.Get("Vokalo-Launch-Token"))
 	case request.Method == http.MethodDelete && instance != nil:

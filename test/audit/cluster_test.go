@@ -185,7 +185,9 @@ func (c *cluster) newHTTPClient() *http.Client {
 	return &http.Client{Timeout: attemptTimeout, CheckRedirect: c.checkRedirect, Transport: transport}
 }
 
-func (c *cluster) sendWithClient(client *http.Client, method, url, token, requestBody string) (status int, body []byte) {
+func (c *cluster) sendWithClient(
+	client *http.Client, method, url, token, requestBody string,
+) (status int, body []byte) {
 	request, err := http.NewRequestWithContext(c.ctx, method, url, strings.NewReader(requestBody))
 	c.requireNoError(err)
 	if token != "" {

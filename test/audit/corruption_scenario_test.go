@@ -58,7 +58,8 @@ func buildScenarioHistory() []event {
 		at, digest := start+second+time.Millisecond, 3*sequence+2
 		history = append(history, event{At: at, Kind: kindAcked, Sequence: sequence},
 			event{At: at, Kind: kindHLSSegment, Client: "player", Class: classLiveHLS, PayloadDigest: digest})
-		viewerEvents = append(viewerEvents, event{At: at, Kind: kindSegment, Sequence: sequence, Rendition: 2, Digest: digest})
+		viewerEvents = append(viewerEvents,
+			event{At: at, Kind: kindSegment, Sequence: sequence, Rendition: 2, Digest: digest})
 	}
 	for _, e := range viewerEvents {
 		e.Client, e.Class = "viewer", classFlexible
@@ -90,7 +91,8 @@ var scenarioCorruptions = []corruption{
 	{"join", "four redirects", kindAccepted, func(e *event) { e.Detail, e.Index = "join", 4 }},
 	{"join", "an early move for balance", kindLeft, func(e *event) { e.Detail = "rebalance" }},
 	{"join", "a stale first segment", kindAccepted, func(e *event) { e.Detail, e.At = "join", e.At+4*time.Second }},
-	{"hls_session", "a request fails at a removed relay", kindHLSEnded, func(e *event) { e.Kind, e.Node = kindHLSError, "edge-0" }},
+	{"hls_session", "a request fails at a removed relay", kindHLSEnded,
+		func(e *event) { e.Kind, e.Node = kindHLSError, "edge-0" }},
 	{"hls_deadline", "a segment is late", kindHLSSegment, func(e *event) { e.At += 3 * time.Second }},
 	{"hls_deadline", "the playlist ends early", kindHLSSegment, deleteEvent},
 	{"hls_rendition", "lowered", kindHLSSegment, func(e *event) { e.PayloadDigest-- }},
@@ -134,19 +136,24 @@ func TestAllowancesLimitTheirExceptions(t *testing.T) {
 		corrupt           func(*event)
 		accepted, refused allowance
 	}{
-		{"a fault that exempts only HLS", checkDeadlines, missTwo, allowance{IsExempt: true}, allowance{ExemptsHLS: true}},
-		{"a fault that exempts only video", checkDeadlines, missTwo, allowance{IsExempt: true}, allowance{ExemptsVideo: true}},
+		{"a fault that exempts only HLS", checkDeadlines, missTwo, allowance{IsExempt: true},
+			allowance{ExemptsHLS: true}},
+		{"a fault that exempts only video", checkDeadlines, missTwo, allowance{IsExempt: true},
+			allowance{ExemptsVideo: true}},
 		{"more misses than a cut allows", checkDeadlines, missTwo,
 			allowance{IsExempt: true, MissCount: 2}, allowance{IsExempt: true, MissCount: 1}},
 		{"misses of the most watched stream", checkDeadlines, missTwo,
 			allowance{IsExempt: true, ProtectedStream: "other"}, allowance{IsExempt: true, ProtectedStream: "star"}},
 		{"misses at a relay that is not lost", checkDeadlines, missTwo,
 			allowance{LostRelays: own, MissCount: 2}, allowance{LostRelays: other, MissCount: 2}},
-		{"misses at a killed relay", checkDeadlines, missTwo, allowance{LostRelays: own, MissCount: 2}, allowance{LostRelays: own}},
-		{"lowered at a relay that is not lost", checkRendition, lower, allowance{LostRelays: own}, allowance{LostRelays: other}},
+		{"misses at a killed relay", checkDeadlines, missTwo, allowance{LostRelays: own, MissCount: 2},
+			allowance{LostRelays: own}},
+		{"lowered at a relay that is not lost", checkRendition, lower, allowance{LostRelays: own},
+			allowance{LostRelays: other}},
 	} {
 		for allowed, expectsViolation := range map[*allowance]bool{&c.accepted: false, &c.refused: true} {
-			history := sortByTime(append(buildScenarioHistory(), event{At: 6 * time.Second, Kind: kindWindow, Allowance: allowed}))
+			history := sortByTime(append(buildScenarioHistory(),
+				event{At: 6 * time.Second, Kind: kindWindow, Allowance: allowed}))
 			for index := range history {
 				c.corrupt(&history[index])
 			}
@@ -171,12 +178,15 @@ func TestFinalGapMayReachTheNextEpochOnlyAfterAnEnd(t *testing.T) {
 		{"left", event{Kind: kindFinished, Sequence: testEpoch, Detail: outcomeLeft}, true},
 		{"ended later", event{At: after, Kind: kindEndSent, Sequence: testEpoch}, true},
 		{"deleted later", event{At: after, Kind: kindDeleted, Sequence: 2*testEpoch - 1, Since: after}, true},
-		{"taken over in an exempt window", event{At: before, Kind: kindWindow, Allowance: &allowance{IsExempt: true}}, true},
+		{"taken over in an exempt window", event{At: before, Kind: kindWindow, Allowance: &allowance{IsExempt: true}},
+			true},
 	} {
 		c.cause.Stream = "star"
 		history := slices.DeleteFunc(buildScenarioHistory(), func(e event) bool { return e.Kind == kindEndSent })
-		gap := event{At: before, Kind: kindGap, Client: "viewer", Sequence: testEpoch + testSegmentCount, Last: testEpoch | math.MaxUint32}
-		history = append(history, c.cause, gap, event{At: time.Minute, Kind: kindAcked, Stream: "star", Sequence: 2 * testEpoch})
+		gap := event{At: before, Kind: kindGap, Client: "viewer", Sequence: testEpoch + testSegmentCount,
+			Last: testEpoch | math.MaxUint32}
+		history = append(history, c.cause, gap,
+			event{At: time.Minute, Kind: kindAcked, Stream: "star", Sequence: 2 * testEpoch})
 		if violations := listViolations(checkEnd, sortByTime(history)); (len(violations) > 0) != c.expectsViolation {
 			t.Errorf("%s: the violations are %v", c.name, violations)
 		}
@@ -197,7 +207,8 @@ func TestEndWithoutAnEndRecordNeedsAnExpiry(t *testing.T) {
 		{"a long exempt fault", []event{exempt}, false},
 		{"a short exempt fault", []event{exempt, {At: 20 * second, Kind: kindSegment, Sequence: testEpoch}}, true},
 	} {
-		history := slices.Concat([]event{{Kind: kindJoined, Sequence: testEpoch}}, c.causes, []event{{At: 35 * second, Kind: kindEnded}})
+		history := slices.Concat([]event{{Kind: kindJoined, Sequence: testEpoch}}, c.causes,
+			[]event{{At: 35 * second, Kind: kindEnded}})
 		if violations := listViolations(checkEnd, history); (len(violations) > 0) != c.expectsViolation {
 			t.Errorf("%s: the violations are %v", c.name, violations)
 		}
@@ -210,7 +221,8 @@ func TestHLSPlayerMayFailAtARelayOnlyByAPlaylistFromAfterItsReturn(t *testing.T)
 			event{At: 7 * time.Second, Kind: kindActive, Node: "edge-0"},
 			event{At: playlistTime, Kind: kindPlaylist, Client: "player"},
 			event{At: 9 * time.Second, Kind: kindHLSError, Client: "player", Class: classLiveHLS, Node: "edge-0"})
-		if violations := listViolations(checkHLSSession, sortByTime(history)); (len(violations) > 0) != expectsViolation {
+		violations := listViolations(checkHLSSession, sortByTime(history))
+		if (len(violations) > 0) != expectsViolation {
 			t.Errorf("with a playlist at %v, the violations are %v", playlistTime, violations)
 		}
 	}
@@ -219,7 +231,8 @@ func TestHLSPlayerMayFailAtARelayOnlyByAPlaylistFromAfterItsReturn(t *testing.T)
 func TestAckNeedsOnlyTheHallsOfItsShard(t *testing.T) {
 	for shard, expectsViolation := range []bool{true, false} {
 		history := append(buildScenarioHistory(),
-			event{Kind: kindHallUp, Node: "origin-b1", Index: 1}, event{Kind: kindHallDown, Node: "origin", Index: uint64(shard)})
+			event{Kind: kindHallUp, Node: "origin-b1", Index: 1},
+			event{Kind: kindHallDown, Node: "origin", Index: uint64(shard)})
 		if violations := listViolations(checkAckTiming, sortByTime(history)); (len(violations) > 0) != expectsViolation {
 			t.Errorf("with a hall of shard %d down, the violations are %v", shard, violations)
 		}

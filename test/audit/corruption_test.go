@@ -24,11 +24,15 @@ func buildCorrectHistory() (history []event) {
 	}
 	addSegment := func(kind eventKind, readName string, sequence uint64) {
 		for rendition := range renditionNames {
-			addEvents(event{Kind: kind, Client: readName, Ladder: defaultLadder, Sequence: sequence, Rendition: rendition, Digest: sequence + uint64(rendition), PayloadDigest: sequence + uint64(rendition), PrefixDigests: []uint64{7}, Since: time.Duration(len(history)) * 100 * time.Millisecond})
+			addEvents(event{Kind: kind, Client: readName, Ladder: defaultLadder, Sequence: sequence,
+				Rendition: rendition, Digest: sequence + uint64(rendition),
+				PayloadDigest: sequence + uint64(rendition), PrefixDigests: []uint64{7},
+				Since: time.Duration(len(history)) * 100 * time.Millisecond})
 		}
 	}
 	addEvents(event{Kind: kindGranted, Sequence: 1}, event{Kind: kindExpectation, Detail: "401", Expected: "401"})
-	addViewerEvents(event{Kind: kindRefused, Detail: "queued", Duration: time.Second, Estimate: time.Minute}, event{Kind: kindAccepted, Node: "edge-0", Detail: "join"})
+	addViewerEvents(event{Kind: kindRefused, Detail: "queued", Duration: time.Second, Estimate: time.Minute},
+		event{Kind: kindAccepted, Node: "edge-0", Detail: "join"})
 	addEvents(event{Kind: kindHallDown, Node: "origin-0"})
 	addSegment(kindSent, "", first)
 	addEvents(event{Kind: kindHallUp, Node: "origin-0"}, event{Kind: kindAcked, Sequence: first}, event{Kind: kindKilling, Node: "edge-0"})
@@ -147,13 +151,16 @@ func TestChecksLimitTheirExceptions(t *testing.T) {
 		{Kind: kindSegment, Class: classFlexible, Sequence: first, Rendition: 2},
 		{Kind: kindSent, Sequence: first + 1}, {Kind: kindAcked, Sequence: first + 1},
 	}
-	raised, otherRaised := event{Kind: kindRaised, Sequence: second, Detail: string(raiseAny)}, event{Kind: kindRaised, Sequence: second, Detail: string(raiseAny), Stream: "other"}
+	raised := event{Kind: kindRaised, Sequence: second, Detail: string(raiseAny)}
+	otherRaised := event{Kind: kindRaised, Sequence: second, Detail: string(raiseAny), Stream: "other"}
 	fittingRaise := event{Kind: kindRaised, Sequence: second, Detail: string(raiseFitting)}
 	highSent := event{Kind: kindSent, Sequence: second, Rendition: 2, Ladder: raisedLadder}
 	lowSent := event{Kind: kindSent, Sequence: second + 1, Ladder: raisedLadder}
 	high, low := event{Kind: kindSegment, Class: classFlexible, Sequence: second, Rendition: 2}, event{Kind: kindSegment, Class: classFlexible, Sequence: second + 1}
 	closed, gone := event{Kind: kindClosedByNode, Class: classNormal}, event{Kind: kindEnded, Detail: "410"}
-	gap, end, operatorEnd := event{Kind: kindGap, Sequence: first + 1, Last: first + 1}, event{Kind: kindEndSent, Sequence: first}, event{Kind: kindEndSent, Sequence: first, Detail: "operator"}
+	gap := event{Kind: kindGap, Sequence: first + 1, Last: first + 1}
+	end := event{Kind: kindEndSent, Sequence: first}
+	operatorEnd := event{Kind: kindEndSent, Sequence: first, Detail: "operator"}
 	stopped, lateStopped := event{Kind: kindStopped, Class: classNormal}, event{Kind: kindStopped, Class: classNormal, At: 2 * maxDelay}
 	lateSent, lateSegment := event{Kind: kindSent, Sequence: second, Since: 2 * maxDelay}, event{Kind: kindSegment, Class: classNormal, Sequence: second, At: 2 * maxDelay}
 	newcomer := event{Kind: kindAccepted, Class: classNormal, Client: "newcomer"}
@@ -168,9 +175,12 @@ func TestChecksLimitTheirExceptions(t *testing.T) {
 	}{
 		{"410 without a gap", checkEnd, []event{end, gap, gone}, []event{end, gone}},
 		{"operator's end without a gap", checkEnd, []event{operatorEnd, gap, gone}, []event{operatorEnd, gone}},
-		{"lowered for another stream", checkRendition, []event{raised, lowSent, low}, []event{otherRaised, lowSent, low}},
-		{"lowered further than a fitting rise needs", checkRendition, []event{raised, lowSent, low}, []event{fittingRaise, lowSent, low}},
-		{"lowered after the change", checkRendition, []event{raised, lowSent, low}, []event{raised, highSent, lowSent, high, low}},
+		{"lowered for another stream", checkRendition, []event{raised, lowSent, low},
+			[]event{otherRaised, lowSent, low}},
+		{"lowered further than a fitting rise needs", checkRendition, []event{raised, lowSent, low},
+			[]event{fittingRaise, lowSent, low}},
+		{"lowered after the change", checkRendition, []event{raised, lowSent, low},
+			[]event{raised, highSent, lowSent, high, low}},
 		{"closed for another stream", checkSession, []event{raised, closed}, []event{otherRaised, closed}},
 		{"closed after the change", checkSession, []event{raised, closed}, []event{raised, high, closed}},
 		{"closed after joining the raised epoch", checkSession,
@@ -180,12 +190,17 @@ func TestChecksLimitTheirExceptions(t *testing.T) {
 		{"end within a segment", checkPartOrder, []event{part0, gap, gone}, []event{part0, gone}},
 		{"rendition changes within a segment", checkPartOrder, []event{part0, part1}, []event{part0, {Kind: kindPart, Sequence: first + 1, Index: 1, Rendition: 1}}},
 		{"other bytes acked after both halls restarted", checkPartContent, []event{chunkSent, part0, {Kind: kindRecordLost, Sequence: first + 1}}, []event{chunkSent, part0}},
-		{"half-shown segment without an operator's end", checkContinuity, []event{lastPart, operatorEnd, lastGap}, []event{lastPart, lastGap}},
-		{"unshown segment at an operator's end", checkContinuity, []event{operatorEnd, lastPart, lastGap}, []event{operatorEnd, lastGap}},
-		{"complete segment at an operator's end", checkContinuity, []event{lastPart, operatorEnd, lastGap}, []event{lastPart, {Kind: kindSent, Sequence: first + 2}, operatorEnd, lastGap}},
+		{"half-shown segment without an operator's end", checkContinuity, []event{lastPart, operatorEnd, lastGap},
+			[]event{lastPart, lastGap}},
+		{"unshown segment at an operator's end", checkContinuity, []event{operatorEnd, lastPart, lastGap},
+			[]event{operatorEnd, lastGap}},
+		{"complete segment at an operator's end", checkContinuity, []event{lastPart, operatorEnd, lastGap},
+			[]event{lastPart, {Kind: kindSent, Sequence: first + 2}, operatorEnd, lastGap}},
 		{"never resumed", checkContinuity, []event{stopped}, []event{lateStopped}},
-		{"no first segment", checkContinuity, []event{newcomer, lateNewcomer}, []event{newcomer, {Kind: kindSent, Sequence: first + 2}, lateNewcomer}},
-		{"stalled before a takeover", checkContinuity, []event{{Kind: kindSent, Sequence: second}, high}, []event{lateSent, lateSegment}},
+		{"no first segment", checkContinuity, []event{newcomer, lateNewcomer},
+			[]event{newcomer, {Kind: kindSent, Sequence: first + 2}, lateNewcomer}},
+		{"stalled before a takeover", checkContinuity, []event{{Kind: kindSent, Sequence: second}, high},
+			[]event{lateSent, lateSegment}},
 	} {
 		if violations := listViolations(c.check, slices.Concat(start, c.accepted)); len(violations) > 0 {
 			t.Errorf("%s: the correct history has violations: %v", c.name, violations)

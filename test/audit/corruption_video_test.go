@@ -8,7 +8,8 @@ import (
 	"time"
 )
 
-// buildVideoHistory returns one confirmed input of three segments, a native viewer, two HLS players, a rewind and a clip.
+// buildVideoHistory returns one confirmed input of three segments, a native viewer, two HLS players, a rewind and a
+// clip.
 func buildVideoHistory() []event {
 	const second = time.Second
 	listed := []listedSegment{{Sequence: testEpoch}, {Sequence: testEpoch + 1}, {Sequence: testEpoch + 2}}

@@ -100,7 +100,8 @@ func (w *workload) listIsolatedFaults() []fault {
 	return faults
 }
 
-// resumeAtEdgeWithoutKey starts an edge with an empty disk while the directory is down, so that it cannot verify tickets.
+// resumeAtEdgeWithoutKey starts an edge with an empty disk while the directory is down, so that it cannot verify
+// tickets.
 // It must refuse a resume at once, at any port.
 func (w *workload) resumeAtEdgeWithoutKey(random *rand.Rand) {
 	edge, ticket := w.edges[random.IntN(len(w.edges))], w.requestResumeTicket(random).Ticket
@@ -113,7 +114,8 @@ func (w *workload) resumeAtEdgeWithoutKey(random *rand.Rand) {
 	if w.usesTLS {
 		baseURL = formatResumeURL(edge)
 	}
-	resume := request{client: "probe", method: "GET", target: "/v1/streams/stream-3/live?ticket=" + ticket, isResume: true}
+	resume := request{client: "probe", method: "GET", target: "/v1/streams/stream-3/live?ticket=" + ticket,
+		isResume: true}
 	var answer *response
 	w.waitUntil(edge.id+" answers", func() bool {
 		answer = w.sendRequest(w.clientContext, resume, baseURL)
@@ -179,7 +181,8 @@ func (w *workload) runFaultGroups(groups [][]fault, filter *regexp.Regexp, inter
 	running.Wait()
 }
 
-// pickOutage returns the layout's outage, or 2 to 4.5 s: on both sides of the 3 s after which links close and leases move.
+// pickOutage returns the layout's outage, or 2 to 4.5 s: on both sides of the 3 s after which links close and leases
+// move.
 func (c *cluster) pickOutage(random *rand.Rand) time.Duration {
 	if c.outage != 0 {
 		return c.outage

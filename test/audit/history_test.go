@@ -16,7 +16,7 @@ type eventKind string
 
 const (
 	// Both kinds of client.
-	kindAccepted     eventKind = "accepted"      // the client uses a connection to Node from now on, after Index redirects
+	kindAccepted     eventKind = "accepted"      // the client now uses a connection to Node, after Index redirects
 	kindRefused      eventKind = "refused"       // Detail is the code, Duration the hint
 	kindAbandoned    eventKind = "abandoned"     // the client closed an attempt that Node may accept, or has accepted
 	kindLeft         eventKind = "left"          // the client is about to close its connection; Detail is the reason
@@ -35,7 +35,7 @@ const (
 	kindRejected  eventKind = "rejected" // a publisher that followed the protocol got the error code Detail
 	kindUnacked   eventKind = "unacked"  // a publisher gave up waiting for the ack of Sequence
 	kindBackfill  eventKind = "backfill" // the backfill of the epoch of Sequence starts
-	kindInput     eventKind = "input"    // an encoder has sent FrameCount frames since Since; Detail is its error, if any
+	kindInput     eventKind = "input"    // an encoder has sent FrameCount frames since Since; Detail is its error
 	kindSilent    eventKind = "silent"   // the publisher stops writing and reading; Since is its last write
 	kindRaised    eventKind = "raised"   // recorded before the epoch of Sequence is attached; Detail is its raiseKind
 
@@ -55,7 +55,7 @@ const (
 	kindSession   eventKind = "session"   // a later one that names another epoch
 	kindDisplaced eventKind = "displaced" // no relay accepted a resume, and one queued it
 	kindSegment   eventKind = "segment"
-	kindPart      eventKind = "part" // Digest covers the segment so far; a segment event with Detail "parts" follows the last
+	kindPart      eventKind = "part" // Digest covers the segment so far; a segment with Detail "parts" follows
 	kindGap       eventKind = "gap"  // from Sequence to Last; Detail is the reason
 	kindEnded     eventKind = "ended"
 	kindStopped   eventKind = "stopped" // the audit stops the viewer, which need not have a connection

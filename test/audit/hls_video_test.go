@@ -49,7 +49,8 @@ func (s *hlsSession) fetchParts(ctx context.Context, playlistURL *url.URL, entry
 		if status != http.StatusOK {
 			return status
 		}
-		position.partNames, position.partPayload = append(position.partNames, name), append(position.partPayload, body...)
+		position.partNames = append(position.partNames, name)
+		position.partPayload = append(position.partPayload, body...)
 	}
 	return http.StatusOK
 }

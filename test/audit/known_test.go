@@ -51,7 +51,8 @@ func TestKnownIssueExcusesOnlyItsSignature(t *testing.T) {
 			}
 		}
 	}
-	history := []event{{At: 1, Kind: kindGap}, {At: 2, Kind: kindWindow, Detail: "cut"}, {At: 3, Kind: kindGap}, {At: 4, Kind: kindGap}}
+	history := []event{{At: 1, Kind: kindGap}, {At: 2, Kind: kindWindow, Detail: "cut"}, {At: 3, Kind: kindGap},
+		{At: 4, Kind: kindGap}}
 	for maxCount, expected := range []int{3, 2, 1, 1} {
 		issue := knownIssue{windowPrefix: "cut", maxCount: maxCount}
 		if violations := listViolations(issue.excuse(reportAll, t.Logf), history); len(violations) != expected {

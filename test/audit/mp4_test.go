@@ -78,7 +78,8 @@ func (s *mediaSummary) addTrackFragment(track, fragment []byte) {
 				s.frameCount, s.endTime = s.frameCount+int(count), decodeTime
 			}
 			checksum := &s.trackChecksums[(trackID+1)%2]
-			*checksum = crc32.Update(*checksum, crc32.IEEETable, fragment[min(offset, len(fragment)):min(offset+size, len(fragment))])
+			*checksum = crc32.Update(*checksum, crc32.IEEETable,
+				fragment[min(offset, len(fragment)):min(offset+size, len(fragment))])
 		}
 	}
 }

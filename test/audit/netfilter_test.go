@@ -107,7 +107,8 @@ func (c *cluster) startRandomFault(n *node, random *rand.Rand) (name string, end
 		return "cut " + n.id + " from the relays", c.dropPackets(n, "ct mark != 0 tcp sport %s", getLinkPort(n))
 	case choice == 3:
 		origin := c.origins[random.IntN(len(c.origins))]
-		return "cut " + n.id + " from " + origin.id, c.dropPackets(n, "ct mark %d tcp dport %s", n.groupID, getLinkPort(origin))
+		return "cut " + n.id + " from " + origin.id, c.dropPackets(n, "ct mark %d tcp dport %s", n.groupID,
+			getLinkPort(origin))
 	case choice == 4:
 		return "cut the upstreams of " + n.id, c.dropPackets(n, "ct mark %d", n.groupID)
 	}

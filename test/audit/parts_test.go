@@ -36,7 +36,8 @@ func (s *partialSegment) addPart(body []byte, stream string) (received event, is
 	}
 	next.checksum = crc32.Update(next.checksum, castagnoliTable, body[headerSize:])
 	hasWrongKeyframeFlag := (body[9]&1 != 0) != (received.Index == 0) && !isVideoStream(stream)
-	if next.checksum != binary.BigEndian.Uint32(body[22:]) || captureMicroseconds != next.captureMicroseconds+next.durationMicroseconds || hasWrongKeyframeFlag {
+	if next.checksum != binary.BigEndian.Uint32(body[22:]) ||
+		captureMicroseconds != next.captureMicroseconds+next.durationMicroseconds || hasWrongKeyframeFlag {
 		return event{}, false, fmt.Errorf("%w: the checksum, capture time or keyframe flag of part %d of sequence %d does not continue %d parts", errMalformed, received.Index, received.Sequence, next.partCount)
 	}
 	next.partCount++
@@ -137,7 +138,9 @@ func (h *halfShownSegment) attachGrant(ctx context.Context) {
 	if h.gateway != nil {
 		h.stopKeepAlive()
 		h.gateway.connection.Close()
-		candidateURLs = slices.DeleteFunc(candidateURLs, func(url string) bool { return h.findRelayID(url) == h.gateway.relayID })
+		candidateURLs = slices.DeleteFunc(candidateURLs, func(url string) bool {
+			return h.findRelayID(url) == h.gateway.relayID
+		})
 	}
 	gateway := h.requestUntilAnswered(ctx, func() []string { return candidateURLs }, func(query url.Values) request {
 		return h.buildIngestRequest("probe", h.stream, h.granted.Grant, query)

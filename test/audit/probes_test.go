@@ -183,7 +183,8 @@ func (w *workload) sendConflictToViewer(random *rand.Rand) {
 	v := w.startViewer(ctx, stream, classSlow, 0, "", 0)
 	records, digest := encodeProbeSegment(time.Now(), 'a', 100, 10*time.Second)
 	for rendition := range renditionNames {
-		w.addEvent(event{Kind: kindSent, Stream: stream, Sequence: granted.Epoch << 32, Rendition: rendition, Digest: digest, Ladder: defaultLadder})
+		w.addEvent(event{Kind: kindSent, Stream: stream, Sequence: granted.Epoch << 32, Rendition: rendition,
+			Digest: digest, Ladder: defaultLadder})
 	}
 	_, _ = answer.connection.Write(records) // a failed write ends the read too
 	w.addExpectation(stream+", first bytes", readIngestError(answer, true), "acked")
@@ -227,7 +228,8 @@ func (w *workload) sendBadRecords(random *rand.Rand) {
 			}
 			defer answer.connection.Close()
 			for rendition := range renditionNames {
-				w.addEvent(event{Kind: kindSent, Stream: c.name, Sequence: granted.Epoch << 32, Rendition: rendition, Digest: digest, Ladder: defaultLadder})
+				w.addEvent(event{Kind: kindSent, Stream: c.name, Sequence: granted.Epoch << 32, Rendition: rendition,
+					Digest: digest, Ladder: defaultLadder})
 			}
 			// A failed write ends the read too, and the probe is repeated: its gateway may have been killed.
 			_, _ = answer.connection.Write(append(encodeRecord(200, []byte("an unknown type")), goodRecords...))

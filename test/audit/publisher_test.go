@@ -96,7 +96,8 @@ func (c *cluster) buildIngestRequest(client, stream, grant string, query url.Val
 	r := request{client: client, method: "POST", target: "/v1/streams/" + stream + "/ingest?" + query.Encode(), header: http.Header{"Authorization": {"Bearer " + c.publishToken}}}
 	if grant != "" {
 		r.method = "GET"
-		maps.Copy(r.header, http.Header{"Connection": {"Upgrade"}, "Upgrade": {"vokalo-ingest/1"}, "Vokalo-Grant": {grant}, "Vokalo-Broadcast": {defaultLadder.formatHeader()}})
+		maps.Copy(r.header, http.Header{"Connection": {"Upgrade"}, "Upgrade": {"vokalo-ingest/1"},
+			"Vokalo-Grant": {grant}, "Vokalo-Broadcast": {defaultLadder.formatHeader()}})
 	}
 	return r
 }

@@ -30,7 +30,8 @@ func (c *cluster) fetchRecording(recording event, playlistURL string, shouldFetc
 	defer client.CloseIdleConnections()
 	fetch := func(target string) (status int, body []byte) {
 		if status, body = c.sendWithClient(client, "GET", target, "", ""); status != http.StatusOK {
-			c.addEvent(event{Kind: kindReplayRefused, Stream: recording.Stream, Detail: fmt.Sprint(status), Message: string(body)})
+			c.addEvent(event{Kind: kindReplayRefused, Stream: recording.Stream, Detail: fmt.Sprint(status),
+				Message: string(body)})
 		}
 		return status, body
 	}
@@ -71,8 +72,11 @@ func (c *cluster) fetchRecording(recording event, playlistURL string, shouldFetc
 func (s *scenarioRun) rewindContinuously(stream string) {
 	random, token := s.newRandom("rewind "+stream), s.signToken("replay", stream)
 	for waitForDuration(s.videoContext, 2*time.Second) {
-		playlistURL := fmt.Sprintf("%s/v1/streams/%s/recordings/%s/latest/event.m3u8", s.listCandidates(random)[0], stream, token)
-		s.fetchRecording(event{Stream: stream, Detail: "rewind"}, playlistURL, func(count int) bool { return random.IntN(count) < 3 })
+		playlistURL := fmt.Sprintf("%s/v1/streams/%s/recordings/%s/latest/event.m3u8", s.listCandidates(random)[0],
+			stream, token)
+		s.fetchRecording(event{Stream: stream, Detail: "rewind"}, playlistURL, func(count int) bool {
+			return random.IntN(count) < 3
+		})
 	}
 }
 
@@ -81,10 +85,12 @@ func (s *scenarioRun) makeClipsContinuously() {
 	random := s.newRandom("clips")
 	for waitForDuration(s.videoContext, 5*time.Second) {
 		stream, now := formatVideoStreamName(random.IntN(len(encoderSettings))), time.Now()
-		request, err := json.Marshal(map[string]time.Time{"start": now.Add(-9 * time.Second), "end": now.Add(-4 * time.Second)})
+		request, err := json.Marshal(map[string]time.Time{"start": now.Add(-9 * time.Second),
+			"end": now.Add(-4 * time.Second)})
 		s.requireNoError(err)
 		adminURL := s.replicas[random.IntN(len(s.replicas))].publicURL
-		status, body := s.fetchURLWithBody("POST", adminURL+"/v1/streams/"+stream+"/clips", s.publishToken, string(request))
+		status, body := s.fetchURLWithBody("POST", adminURL+"/v1/streams/"+stream+"/clips", s.publishToken,
+			string(request))
 		if status == http.StatusOK {
 			var made struct{ ID string }
 			s.requireNoError(json.Unmarshal(body, &made))
@@ -98,7 +104,8 @@ func (c *cluster) playClip(made clip, random *rand.Rand) {
 	var firstEpoch, firstIndex, lastEpoch, lastIndex uint64
 	_, err := fmt.Sscanf(made.id, "%d.%d-%d.%d", &firstEpoch, &firstIndex, &lastEpoch, &lastIndex)
 	c.requireNoError(err)
-	recording := event{Stream: made.stream, Detail: "clip", Sequence: firstEpoch<<32 | firstIndex, Last: lastEpoch<<32 | lastIndex}
+	recording := event{Stream: made.stream, Detail: "clip", Sequence: firstEpoch<<32 | firstIndex,
+		Last: lastEpoch<<32 | lastIndex}
 	token := c.signToken("clip", made.stream, made.id)
 	target := fmt.Sprintf("/v1/streams/%s/recordings/%s/clip-%s/index.m3u8", made.stream, token, made.id)
 	c.waitUntil("the clip "+made.id+" of "+made.stream+" plays", func() bool {

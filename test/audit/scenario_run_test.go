@@ -134,7 +134,8 @@ func (s *scenarioRun) startChurn(viewerCount int, hotShare float64, meanStay tim
 // startVideoLoad starts the encoders, viewers of their streams, rewinds and clips.
 func (s *scenarioRun) startVideoLoad(viewerCount int) {
 	s.startEncoders()
-	s.startAudience(s.videoContext, audience{viewerCount: viewerCount, isVideo: true, hotShare: 0.1, lowerShare: 0.5, hlsShare: 0.6})
+	s.startAudience(s.videoContext,
+		audience{viewerCount: viewerCount, isVideo: true, hotShare: 0.1, lowerShare: 0.5, hlsShare: 0.6})
 	for index := range encoderSettings {
 		s.encoders.Go(func() { s.rewindContinuously(formatVideoStreamName(index)) })
 	}

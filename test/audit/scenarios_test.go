@@ -157,7 +157,9 @@ func runChurn(s *scenarioRun) {
 	})
 	s.failNodes("kill edge-0", "pause central-0", "pause edge-1", "kill central-1", "drain edge-2", "kill directory-0",
 		"pause directory-1")
-	s.runStep("kill three edges", allowance{IsExempt: true}, func() { s.restartNodes(diskKept, s.random, s.edges[:3]...) })
+	s.runStep("kill three edges", allowance{IsExempt: true}, func() {
+		s.restartNodes(diskKept, s.random, s.edges[:3]...)
+	})
 	s.runStep("after the loss", allowance{}, func() { time.Sleep(10 * time.Second) })
 }
 
@@ -169,7 +171,8 @@ func runDrains(s *scenarioRun) {
 	}
 }
 
-// runRegions kills one region of a full cluster, and later pauses another. Their viewers fit only once they are lowered.
+// runRegions kills one region of a full cluster, and later pauses another. Their viewers fit only once they are
+// lowered.
 func runRegions(s *scenarioRun) {
 	s.audience.viewerCount, s.audience.hotShare, s.audience.lowerShare, s.audience.hlsShare = 480, 0.9, 0.9, 0.1
 	s.startLoad()
@@ -204,7 +207,8 @@ func runRegions(s *scenarioRun) {
 	})
 }
 
-// countLoweredViewers counts the native viewers that have been below their highest rendition so far, and that still are.
+// countLoweredViewers counts the native viewers that have been below their highest rendition so far, and that still
+// are.
 func countLoweredViewers(history []event) (everCount, presentCount int) {
 	highest, wasLowered, isLowered := map[string]int{}, map[string]bool{}, map[string]bool{}
 	for _, e := range history {
@@ -251,7 +255,9 @@ func runCloud(s *scenarioRun) {
 		time.Sleep(18 * time.Second)
 	})
 	s.failNodes("pause directory-0", "pause directory-1", "pause directory-2")
-	s.waitUntil("every cloud relay is returned", func() bool { return !s.provider.applyToRunningInstance(func(*cloudInstance) {}) })
+	s.waitUntil("every cloud relay is returned", func() bool {
+		return !s.provider.applyToRunningInstance(func(*cloudInstance) {})
+	})
 	time.Sleep(settleDuration)
 }
 
@@ -271,7 +277,9 @@ func runSlowLink(s *scenarioRun) {
 	time.Sleep(10 * time.Second)
 	for _, mbps := range []int{18, 13, 8} {
 		allowed := allowance{IsExempt: true, ProtectedStream: formatStreamName(0)}
-		s.runStep(fmt.Sprintf("site egress of %d Mbit/s", mbps), allowed, func() { s.limitSiteEgress(mbps, 30*time.Second) })
+		s.runStep(fmt.Sprintf("site egress of %d Mbit/s", mbps), allowed, func() {
+			s.limitSiteEgress(mbps, 30*time.Second)
+		})
 		time.Sleep(14*time.Second - settleDuration) // the recovery may take 14 s
 		s.runStep("after the shortage", allowance{}, nil)
 	}
@@ -290,7 +298,8 @@ func runMixed(s *scenarioRun) {
 	s.verifyRecordings()
 }
 
-// runEverything is runMixed with real video by every protocol, Low-Latency HLS, recordings and the cloud relays of a surge.
+// runEverything is runMixed with real video by every protocol, Low-Latency HLS, recordings and the cloud relays of a
+// surge.
 func runEverything(s *scenarioRun) {
 	s.sellers = sellers{streamCount: 10, ladderCount: 3, takeoverCount: 3, restartingCount: 1}
 	s.audience.viewerCount, s.audience.hotShare = 100, 0.05

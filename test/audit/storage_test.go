@@ -52,7 +52,8 @@ func (c *cluster) saveCheckpoint(fileName string) {
 	for _, origin := range c.origins {
 		addresses = append(addresses, origin.advertiseAddress)
 	}
-	c.runCommand("checkpoint", "--origins", strings.Join(addresses, ","), "--output", filepath.Join(c.directory, fileName))
+	c.runCommand("checkpoint", "--origins", strings.Join(addresses, ","), "--output",
+		filepath.Join(c.directory, fileName))
 }
 
 // restoreDirectory erases every replica, and follows docs/recovery.md. It saves the checkpoint unless that exists.
@@ -96,7 +97,8 @@ func (c *cluster) recordListings(streamCount int, random *rand.Rand) {
 	for index := range streamCount {
 		stream, relayURL := formatStreamName(index), c.listCandidates(random)[0]
 		if segmentCounts := c.fetchListing(relayURL, stream, token); segmentCounts != nil {
-			c.addEvent(event{Kind: kindListing, Stream: stream, Node: c.findRelayID(relayURL), SegmentCounts: segmentCounts})
+			c.addEvent(event{Kind: kindListing, Stream: stream, Node: c.findRelayID(relayURL),
+				SegmentCounts: segmentCounts})
 		}
 	}
 }

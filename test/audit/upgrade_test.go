@@ -21,7 +21,8 @@ func TestUpgrade(t *testing.T) {
 	checks := maps.Clone(safetyChecks)
 	maps.Copy(checks, singleFaultChecks)
 	checks["continuity"] = checkContinuity
-	checks["coverage"] = requireEvents("acked stored segment part ended granted hall_down removable playlist hls_segment")
+	checks["coverage"] = requireEvents(
+		"acked stored segment part ended granted hall_down removable playlist hls_segment")
 	release, executable := buildRelease(t, previousRelease), buildExecutable(t)
 	runAudit(t, release, getTourLayout(), checks, func(w *workload) bool {
 		return w.runTour(func() { w.upgradeCluster(executable) })

@@ -77,7 +77,8 @@ func (s *scenarioRun) startEncoders() {
 		if setting.route == "whip" {
 			codecs = "-profile:v baseline -c:a libopus -ar 48000 -ac 2"
 		}
-		s.runTool("ffmpeg -v error -f lavfi -i testsrc2=160x90:r=%d -f lavfi -i sine -t %.0f -c:v libx264 -preset veryfast "+
+		s.runTool("ffmpeg -v error -f lavfi -i testsrc2=160x90:r=%d -f lavfi -i sine -t %.0f "+
+			"-c:v libx264 -preset veryfast "+
 			"-b:v 150k -g %d -sc_threshold 0 %s -b:a 32k %s",
 			setting.frameRate, inputDuration.Seconds(), setting.keyframeInterval, codecs, path)
 		random := s.newRandom(stream)
@@ -113,7 +114,8 @@ func (s *scenarioRun) publishFile(stream, route, path string, random *rand.Rand)
 	case "rtmp":
 		arguments += "-f flv rtmp://" + relay.rtmpAddress + "/live/" + stream + query
 	case "srt":
-		arguments += fmt.Sprintf("-pes_payload_size 0 -f mpegts srt://%s?linger=5&streamid=#!::r=%s,m=publish,bitrate=300k,s=%s",
+		arguments += fmt.Sprintf("-pes_payload_size 0 -f mpegts "+
+			"srt://%s?linger=5&streamid=#!::r=%s,m=publish,bitrate=300k,s=%s",
 			relay.srtAddress, stream, s.publishToken)
 	case "whip":
 		var err error

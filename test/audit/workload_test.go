@@ -57,7 +57,9 @@ func (w *workload) createPublisher(stream string, renditions ladder) *publisher 
 	}
 }
 
-func (w *workload) startPublisherWithLadder(ctx context.Context, stream, pinnedURL string, renditions ladder) *publisher {
+func (w *workload) startPublisherWithLadder(
+	ctx context.Context, stream, pinnedURL string, renditions ladder,
+) *publisher {
 	p := w.createPublisher(stream, renditions)
 	p.pinnedURL = pinnedURL
 	if !slices.Equal(renditions, defaultLadder) {
