@@ -39,9 +39,21 @@ changes, compared them with 0001eadc. It read them and ran no test, except where
 | First numbers and leading gaps | The tests of `internal/timeline`, and `TestLeadingGapsHaveEveryDiscontinuityAndShiftNoTimestamp` |
 | Gathering, and a relay's pause | Renamed |
 
+Eleven more names and eight fault cases went later.
+
+| Tests | Now |
+| --- | --- |
+| Seven of the second checker's rules | `corruption*_test.go` of the [one checker](one-checker.md) corrupts a history for each check |
+| `TestExpiredTokenDoesNotReopenAShowWhileItsHallsAreDown` | An expected failure whose bug is fixed. `TestEndFencesTheGrantOfAnExpiredToken` has its promise |
+| `TestUpgradeTimeAdvancesByAStepThatFits` | Gone with the step. `TestUpgradeTimeAdvancesByTheShareThatFits` has six cases for two |
+| Filler after a long segment; pruned deletions after a rollback | Renamed |
+| Eight cases of clusters mixed with 547cd82 | Gone with that mechanism |
+
 ## Mutations
 
 The `inventory` mutation's source string occurred twice, at 0001eadc too, so that subtest could not build its mutant. It is repaired. Each of the 22 edits now matches
-once and compiles. Whether the seeds still detect them was not run.
+once and compiles.
+
+When they were run, the seeds detected 17 of 19 mutations. `budget` and `priority` had each gained a second defence, so undoing one changed nothing. They now undo both, and are detected.
 
 A second model also read the later change to `backfill-under-faults.py`. It only requires a larger backlog before the restore, and allows six cuts to get one; no check changed.
