@@ -75,5 +75,5 @@ The steps ran in phases, each as long as its slowest step, and took 1,552 s. The
 
 ## The long cases
 
-All 65 ran once on the new launcher, at idle priority on a busy machine. 57 passed, and the listed expected failures failed. Three gave no verdict, since they were starved:
+66 ran once on the new launcher, at idle priority on a busy machine. 57 passed, and 6 were expected failures. Three gave no verdict, since they were starved:
 both variants of `batch-job-queues-newcomers`, and `player/cdn-viewer-loses-session.mjs`.

@@ -29,7 +29,7 @@ The first runs of `restore`, `overlap` and `everything` (twice) failed by errors
 sent the viewer to the entry port. It now refuses at once. The tour has this fault; the earlier build fails it.
 
 **Admissions overtook older tickets in `churn`:** 368 of 1,297 in a repetition. About 45% came from a relay that had returned, and had no minimum wait yet. The others
-overtook a few stragglers. Both were fixed in the queue (9ee99db0).
+overtook a few stragglers. The queue now orders by the whole cluster's tickets (9ee99db0).
 
 **`cuts` missed a segment after the site's return.** Seven runs and 56 further cuts did not repeat it. A harsher copy, with 32 streams and 22 cuts, did: seven viewers of parts
 and two HLS players missed one segment each, all within the 7 s in which [catch-up is paid from the budget](../docs/shared-links.md#one-budget-pays-for-recovery).
@@ -44,7 +44,9 @@ Series on 583816fa and on a build of an hour later, from seeds 200 and 2000.
 | --- | --- | --- |
 | 304 on an earlier build; 542, 2368 | In an opaque stream, the half segment of an encoder that rejoins takes the HLS number of its next one | A known issue, with a signature |
 | 819 | The rest of a partial write waited behind overdue media. Viewers gave up: 2,286 resumes | Fixed: 1 resume. Wrong guess: the write's deadline |
-| 299, 1091 | A displaced viewer was told to wait 6 to 12 s | Open |
-| 372, 1140, 1540, 2020, 2244, 2484 | Misses, drops or too much recovery traffic on a shared link | Open; not traced further |
-| 1172 | A session was dropped under a partition and a throttle at once | Open; not traced further |
+| 299, 1091 | A displaced viewer was told to wait 6 to 12 s | Both pass on fc54576e, after a change of the queue; a change of timing can also explain that |
+| 372, 1540 | A parent pauses for 1 or 2 s on a site link that is 75 to 79% used. The failover's duplicates take up to 35% of the link, and other parents then seem late too | Open, in the known issue of full links. 1540 still fails on fc54576e |
+| 1140, 2020 | After a cut on a link that is 84 to 91% used, a second wave of duplicates and catch-up fills it | The same; 2020 still fails |
+| 1172, 2244 | An edge is cut off on a nearly full link. Another edge is short some seconds later, and queues a least watched stream | The same; both still fail |
+| 2484 | Recovery took 13% of a slowed link, where 10% is allowed | Open, in the known issue of slowed links |
 | 1275 | The judge counted a stalled viewer of a killed process as attached | Open; an error of the judge |
