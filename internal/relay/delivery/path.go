@@ -12,6 +12,8 @@ type Path struct {
 	DeliveryRate float64
 	// IsSenderLimited says that the relay ran out of data during that sample, which is then only a lower bound.
 	IsSenderLimited bool
+	// RetransmittedShare is that of all the connection's data packets.
+	RetransmittedShare float64
 }
 
 // GetInitialRate returns the bytes per second at which a new connection starts, or 0 if that is not known.
