@@ -17,7 +17,7 @@ The third full-size run's edges took 155 cores, against 95 in the second. In ste
 | 2,600 native viewers at 1% of the bytes, µs per viewer-second | 19.9, 22.0, 25.4 | | 21.0, 22.1, 24.4 (583816fa) |
 | Two edges with 6,800 viewers and 40 sellers, CPU seconds, side by side | 8.10, 7.99, 8.51 | 8.59, 8.42, 8.63 | 8.58, 8.28, 8.63 (b19d72b8) |
 
-That run's edges refused up to 500,000 queued viewers for minutes, without a directory. That is the likely cause, and was not reproduced: four builds with a queue overloaded the cores that they shared.
+That run's edges refused up to 500,000 queued viewers for minutes, without a directory. That is a guess at the cause, and was not reproduced: four builds with a queue overloaded the cores that they shared.
 
 ## Changes
 
