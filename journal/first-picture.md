@@ -84,6 +84,8 @@ Only the simulated players that stand for the browser player use the inline star
 
 The limit on misses leaves little room. With seed 1, ten viewers that insist on 2.56 Mbit/s miss 28% of their segments, which alone is over 0.8% of the class's. HLS players at the paused edge add 0.1%.
 
+`phone-sellers`, `phone-sellers-cubic`, `auction` and `slow-edge` passed in one run each of 70dc0921.
+
 ## In Chromium
 
 The figures are in [performance](../docs/performance.md#capture-to-screen). Low-Latency HLS was frozen for 1.43% of one run of ten minutes before these changes, and for 7.9% of one minute and 2.56% of five minutes during and after them. The cause was not traced.
