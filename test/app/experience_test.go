@@ -37,8 +37,8 @@ for (const [stream, cmcd] of Object.entries({ query: {}, header: { useHeaders: t
 	hls.loadSource(relay + "/v1/streams/" + stream + "/index.m3u8");
 }`
 
+// This test runs alone: its five players fill two cores, and the other tests' thumbnails get only idle CPU time.
 func TestPlayersReportWhatTheyExperience(t *testing.T) {
-	t.Parallel()
 	c := harness.StartCluster(t, 1)
 	for _, stream := range []string{"native", "library", "silent", "query", "header"} {
 		_, stop, err := c.StartNamedClip(stream)

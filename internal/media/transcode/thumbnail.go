@@ -79,8 +79,9 @@ func (t *Thumbnailer) MakeJPEG(ctx context.Context, file []byte, side int) ([]by
 			t.keepDecoder(d)
 			return encoded, err
 		}
-		// An idle process may have been killed.
-		if err = errors.Join(err, d.stop()); !isReused || time.Since(startedAt) >= decodeTimeout {
+		if err = errors.Join(err, d.stop()); time.Since(startedAt) >= decodeTimeout {
+			return nil, fmt.Errorf("ffmpeg has not decoded the picture within %v", decodeTimeout)
+		} else if !isReused { // an idle process may have been killed
 			return nil, err
 		}
 	}

@@ -127,6 +127,8 @@ func (s *Server) sendLivePicture(output *pacedWriter, r *http.Request) error {
 		return err
 	} else if s.isTerminated(subject.Stream, cached.ID.Sequence.Epoch()) {
 		return newRefusal(wire.CodeUnknownStream, "stream %q is not on air", subject.Stream)
+	} else if age := cached.getAge(); subject.IsJPEG && age > history.MaxPictureAge { // its decoder was short of CPU
+		return fmt.Errorf("the thumbnail is %.1f s old, above %v", age.Seconds(), history.MaxPictureAge)
 	}
 	maxAge := min(max(history.MaxPictureAge-cached.getAge(), 0), maxLiveCacheAge)
 	audience := "private" // a shared cache may leave the token out of its key

@@ -46,11 +46,14 @@ func (h *liveHall) readPicture(_ context.Context, request history.PictureRequest
 	return picture, nil
 }
 
-type countingThumbnailer struct{ count atomic.Int32 }
+type countingThumbnailer struct {
+	count      atomic.Int32
+	extraDelay time.Duration
+}
 
 func (c *countingThumbnailer) MakeJPEG(context.Context, []byte, int) ([]byte, error) {
 	c.count.Add(1)
-	time.Sleep(20 * time.Millisecond)
+	time.Sleep(20*time.Millisecond + c.extraDelay)
 	return []byte("jpeg"), nil
 }
 
@@ -129,6 +132,19 @@ func TestCrowdSharesEachThumbnailWithinItsMaxAge(t *testing.T) {
 		if decodeCount, readCount := tree.thumbnailer.count.Load(), tree.hall.readCount.Load(); decodeCount > 5 ||
 			readCount > 17 {
 			t.Errorf("%v took %d decodings and %d reads, expected at most 5 and 17", duration, decodeCount, readCount)
+		}
+	})
+}
+
+func TestThumbnailThatIsDecodedTooLateIsRefused(t *testing.T) {
+	runWithPictureTree(t, func(t *testing.T, tree *pictureTree) {
+		tree.thumbnailer.extraDelay = 4 * time.Second
+		time.Sleep(7 * time.Second)
+		// The first picture is then 11 s old, and the second 7 s.
+		for _, expected := range []int{http.StatusServiceUnavailable, http.StatusOK} {
+			if response := tree.edges[0].requestPicture(ThumbnailName); response.Code != expected {
+				t.Errorf("got %d %s, expected %d", response.Code, response.Body, expected)
+			}
 		}
 	})
 }
