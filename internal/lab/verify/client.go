@@ -69,7 +69,9 @@ type drop struct {
 }
 
 func (h *history) newExample(format string, arguments ...any) Example {
-	return newExample(h.Name.String(), h.Name.Stream, h.Attachments, format, arguments...)
+	example := newExample(h.Name.String(), h.Name.Stream, h.Attachments, format, arguments...)
+	example.Player = h.Player
+	return example
 }
 
 func (h *history) isAdmitted() bool { return len(h.Attachments) > 0 }

@@ -27,7 +27,7 @@ type signature struct {
 	isLongTailOnly bool
 	// isLocal excludes viewers that were never at the fault's target.
 	isLocal bool
-	// isFirstOfEpochOnly excludes viewers that missed anything but the first segment of one epoch.
+	// isFirstOfEpochOnly excludes all but HLS players that missed only the first segment of one epoch.
 	isFirstOfEpochOnly bool
 }
 
@@ -101,7 +101,8 @@ func (k *signature) explainsMiss(
 	if k.isLongTailOnly && s.FindChannel(miss.Stream) >= 0 {
 		return false
 	}
-	if k.isFirstOfEpochOnly && !firstOfEpochPattern.MatchString(miss.Detail) {
+	isFirstOfEpoch := miss.Player.IsHLS() && firstOfEpochPattern.MatchString(miss.Detail)
+	if k.isFirstOfEpochOnly && !isFirstOfEpoch {
 		return false
 	}
 	return slices.ContainsFunc(marks, func(mark verify.FaultMark) bool {
