@@ -37,10 +37,19 @@ A black frame that states its colours therefore precedes each stream's frames.
 
 OBS's default is a keyframe in 250 frames, and some encoders send fewer. The latest keyframe can then be older than the 10 s that a picture may be.
 Serving it anyway would mislead a moderator, so beyond 5 s the frames since the keyframe are decoded too.
+That is the worst gap. With 30 streams, decoding up to the latest segment took 504 ms a picture at a keyframe in 420 frames, and 147, 248 and 111 ms at 250.
+Stopping at the first frame that is recent enough, 4 s before the latest segment, gave 125, 69 and 110 ms at 250, and a p99 of 0.4 s instead of 0.7 to 1.3 s. That is one run of three rounds each, and the rounds differ in their phase.
+Its price is that a picture in constant demand is replaced more often. Accepting a keyframe of 9 s would make OBS's default cheap, and leave no time for a cache or for the delivery within the 10 s.
 
 ## Found by testing
 
 The recorded thumbnail of `latest` was cached like a fixed selection: 5 s at the relay and 60 s at a CDN, while `latest` had moved to the next broadcast. It is now `no-store`, and kept for 0.5 s.
+
+On two cores that two browsers filled, ffmpeg at niceness 19 did not start within its 5 s, and a test got no thumbnail for 45 s. That is the intended priority, so the test with the most players now runs alone.
+It also showed that a slow decoder could deliver a picture of over 10 s, which is now refused.
+
+Through a rolling upgrade from 0001eadc, a frozen hall, and killed and frozen decoders, every request got its picture once one central relay was upgraded. A relay that is upgraded **before** the replicas, against the changelog's order,
+makes no thumbnails until it restarts, since the old directory drops its `ffmpeg` field.
 
 ## The list
 
