@@ -192,7 +192,7 @@ The laboratory took 93 cores for clients and 108 for batching packets. The edges
 | Misses are at edges on starved hosts | Of 4.4 million segments that were not on time, excused ones included, 99% were at edges, 46% while the edge's host was under 10% idle, and 31% on three hosts. One edge at penalty level 6 still failed 2,200 segments a second, 20 s later | The first run's slow evacuation, now with a full fleet and no cloud relay to move to. 31% were at relays on quiet hosts and were not traced; the viewers' own hosts may be the cause |
 | Sessions are lowered and dropped | In the eight examples read, the viewer had lost its connection to an edge, and was lowered or queued when it resumed | Not traced further. The failover reserve was probably used up |
 
-## What stands in the way
+## What stood in the way after the third run
 
 All three runs were void, so the target has not been shown on hosts as they come.
 
@@ -272,3 +272,54 @@ The rehearsal has 16 hosts. It restricts one host to one core for 10 s with the 
 
 The [new build recovered](starved-hosts.md#a-load-worker-that-could-not-recover) in both of its runs. `flash-sale` passed with 3,078 of 3,260 node-seconds, 98% admitted after 44 s and at their rendition after 74 s.
 `announced-sale` passed with 3,317 of 3,570, and nobody queued. That cost 21 core-hours. The full run has a new seed, and 124 hosts for edges and viewers in place of 100.
+
+## Fifth run, on f57925c3
+
+**Seed 3384 met every limit of the file, but was void and would have failed.** Stalls excused 0.0180 of the viewer-seconds, and with them 1.72 million misses and 15,238 drops.
+Beyond those, 70,054 segments were missed against 393 million on time, 1,401 sessions were lowered and 160 dropped. No acknowledged segment was lost, and none was out of order. It cost 207 core-hours.
+
+The hosts were the worst so far: 89 of the 124 with edges lost a quarter of their CPU for 10 s, and 38 lost half for 5 s. So the run does not show whether the fixes reduced the misses.
+Goodput was 0.927 and 0.973, reach 0.952, the acknowledged share 0.994 and the join answer's p99 0.82 s. 2.18 million viewers and 39,957 sellers were on at once. The cloud cost 29,361 node-seconds of 30,000. The leader changed once.
+
+| Until | Seconds | Limit | How the limit is counted |
+| --- | --- | --- | --- |
+| 98% are admitted, from the opening | 55 | 42 | As in the first run |
+| 98% have their rendition | 122 | 67 | The same |
+| The last cloud relay is returned, from the start of the fall | 38 | 11 | The same |
+
+| Phase | Machines | Half | 90% | Last | Why the last were last |
+| --- | --- | --- | --- | --- | --- |
+| An edge is 90% reserved, s after the opening | 600 | 11.0 | 13.0 | 17.0 | A host with 41% of steal time |
+| A cloud relay that later booted is ordered | 184 | 3.7 | 4.3 | 47.2 | A second order, as starved edges lost capacity |
+| It has booted | 184 | 68.7 | 93.2 | 94.3 | A boot of 90 s |
+| It is 90% reserved, s after its boot | 175 | 4.3 | 20.3 | 70.3 | Not traced |
+| It is returned, s after the fall began | 145 | 31.7 | 36.7 | 38.2 | The policy's wait |
+
+A segment arrives after 0.38 s at the median, and 1.13 s at p99. A join is answered in 0.08 s and 0.82 s, and the wait including the queue is 35.7 s at p99.
+
+| Hosts, from 70 to 210 s | Computing | Kernel | Waiting for disk | Stolen | Idle | A quarter stolen for 10 s | Cores of the nodes; cores' worth waiting to run |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 124 with edges, cloud relays and viewers | 8% | 26% | 0% | 20% | 47% | 89 hosts | 122; 138 |
+| 16 with central relays | 11% | 27% | 0% | 14% | 49% | 11 | 22; 18 |
+| 12 with origins (disks 10% busy) | 10% | 13% | 0.6% | 11% | 65% | 5 | 13; 7 |
+| 5 with the directory, of 4 cores | 6% | 8% | 0.1% | 7% | 79% | 1 | 1.5; 0.8 |
+
+The laboratory took 53 cores for clients and 93 for batching packets. The edges took 96.
+
+### Causes
+
+| Finding | Evidence | State |
+| --- | --- | --- |
+| Starved hosts now recover | The two with the most late segments were two thirds idle within 16 s of the end of their steal time. No host opened more than 555,000 connections, against 2.2 million in the fourth run | Fixed |
+| **A host that is left about 3 cores stays saturated while that lasts** | Its edges had shed two thirds of their viewers 6 s after their limits began to fall, but still took 1.1 cores. Its clients took 1.0 to 1.6 cores where 0.3 is usual, and batching 0.7 to 1.3 where 0.3 is. The directory had no heartbeat from its edges for over 30 s | Open. Evacuation cannot free such a host, since its own viewers stay and reconnect |
+| The excused time is spread widely | 35 hosts had some. The worst two have 30%, and the worst six 60%; without those six the run would still be void, at 0.0073 | Open. More hosts did not help: steal time doubled between the two runs |
+| Edges return to a host that starves again | Two edges of one host took 3,500 viewers by 192 s, after 30 s with little steal time. At 195 s the steal time was back | Open. Nothing in the guest announces it |
+| The renditions came late | 184 cloud relays booted where 127 had sufficed, so the last boots, at 94 s, were needed | Probably capacity lost to starved hosts; not traced further |
+
+## What stands in the way
+
+All five runs were void, so the target has not been shown on hosts as they come. The directory, the autoscaler and the storage held in the last two.
+
+1. Viewers share hosts with edges, so a starved host voids the run and hides what its edges would do alone. Viewers on hosts of their own are untried at full size. They would send every packet through the batcher, which already takes as much CPU as the edges.
+2. Edges whose host loses over half of its CPU at once miss segments before they have evacuated. `scenarios/starved-host.yaml` reproduces that on one machine.
+3. A further full-size run should wait until a tenth-size run stays valid with one host in ten restricted to 3 cores or fewer.
