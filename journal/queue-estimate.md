@@ -42,7 +42,7 @@ The simulator, one run each:
 | A rise of the departures is continued | 0.81 | 0.98 | | 0.58 |
 
 In the first column, 0.94 to 0.98 of the estimates are accurate in every 20 s from a minute after the surge, against 0.75 to 0.82. In `scenarios/steady-queue.yaml` the share went from 0.60 to between 0.88 and 0.91 on three seeds,
-counting the queue's start. So the goal holds once a queue moves steadily, and not before:
+counting the queue's start. With real processes it was 0.88, in one run. So the goal holds once a queue moves steadily, and not before:
 
 - A crowd's rate of departures rises fourfold in its first minute. A prior for that would be the scenarios' own distribution of sessions, so none was built in.
 - In `cold-burst` the boots take 41 to 90 s, and the first ones come before any has been measured.

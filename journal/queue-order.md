@@ -38,7 +38,7 @@ Reach went from 0.744, 0.452 and 0.759 to 0.743, 0.445 and 0.755. The wait p99 f
 
 ## Left
 
-With real processes the audit's `churn` passed its one run, and so did `new-relay-admits-younger-tickets.py`. `hls-queue-unordered-across-relays.py` passed once too. It stays an expected failure,
+With real processes the audit's `churn` passed one run and failed another, in which a paused relay had marked one waiting viewer's ticket as used. `new-relay-admits-younger-tickets.py` passed its one run. `hls-queue-unordered-across-relays.py` passed once too. It stays an expected failure,
 since such a player must spill within the 5 s of a hold.
 
 Where refusals are so expensive that hints reach 15 s, the order is no finer than a hint: 0.60 overtook, against 0.63 before. That takes a `byte_divisor` of 200, or a relay that is short of CPU.

@@ -35,6 +35,7 @@ Against 0.923, 0.932 and 0.931 on 6f13cab7, three more were tried, each by itsel
 | A hold of 20 s | 0.923, 0.931, 0.936 | No |
 
 With real processes on 32 AMD EPYC cores, before those three, `browser-crowd` passed with 0.931 on seeds 302 and 1 and a wait p99 of 0.91 s, and `push-surge` with a reach of 0.964 and 0.984.
+On 16 shared cores, seed 2 was void and short of CPU, with 0.82. With the doubled share, `slow-machines`, `region-loss`, `hall-loss`, `cloud-reclaim` and `repeated-failures` each passed one run on 6 to 12 cores.
 
 In the simulator `push-surge` went from a reach of 0.949 and 0.941, which fails, to 0.955 and 0.972. `flash-sale-small` kept its goodput of 0.988, and its reach rose from 0.952 to 0.956.
 
