@@ -206,7 +206,7 @@ func (c *Core) authenticate(join *Join, now time.Time) error {
 		}
 		waited, early := ticket.GetQueueTimes(now)
 		query.Waited, query.Early, query.TicketID = max(waited, time.Millisecond), early, ticket.Session
-		query.Estimate = getRemainingEstimate(ticket, now)
+		query.Estimate, query.TicketDelay = getRemainingEstimate(ticket, now), now.Sub(ticket.NotBefore)
 	}
 	join.sessionID = c.drawID()
 	err := c.checkToken(request.Token, request.Stream)
