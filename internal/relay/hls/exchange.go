@@ -24,6 +24,8 @@ const (
 	maxJoinAge = 30 * time.Second
 	// maxBlockAhead is how far beyond its last segment a playlist may be requested.
 	maxBlockAhead = 2
+	// shortSegmentDuration bounds how many numbers a stream can have taken in a given time.
+	shortSegmentDuration = 500 * time.Millisecond
 	// maxHopCount is above admission's longest chain of redirects.
 	maxHopCount = 8
 	// maxForwardingTime bounds for how long a session depends on a relay that only redirects its segments.
