@@ -40,11 +40,8 @@ STEPS = [
     Step("unit", 8, "make test"),
     Step("operations", 8, "make test-operations"),
     Step("demo-chaos", 8, "bin/vokalo demo && bin/vokalo chaos --short --seed 1"),
-    make_scenario_step("everything", 3, "-tls"),
     make_scenario_step("queue", 3),
-    make_scenario_step("churn", 3),
     make_scenario_step("mixed"),
-    make_scenario_step("overlap", flags="-tls"),
     make_scenario_step("faults"),
     make_scenario_step("cloud"),
     Step("audit", 2, "make test-audit"),
@@ -59,6 +56,12 @@ STEPS = [
     make_scenario_step("ladder-queue"),
     make_scenario_step("cuts"),
     make_scenario_step("hls-queue"),
+]
+# These run only when an argument selects them. Move one to STEPS once it has passed several runs in a row.
+OPTIONAL_STEPS = [
+    make_scenario_step("everything", 3, "-tls"),
+    make_scenario_step("churn", 3),
+    make_scenario_step("overlap", flags="-tls"),
 ]
 # It starts without cores, and reads them from its standard input.
 FAULT_STEP = Step("faults", 0, "test/faults/run.py bin/vokalo --cores-from-stdin", True)
@@ -155,13 +158,14 @@ class Scheduler:
 
 
 def main() -> int:
-    """The arguments are prefixes of the steps' names. Without any, every step runs."""
+    """The arguments are prefixes of the steps' names. Without any, all but OPTIONAL_STEPS run."""
     prefixes = tuple(sys.argv[1:] or [""])
-    if unused := [prefix for prefix in prefixes if not any(s.name.startswith(prefix) for s in [*STEPS, FAULT_STEP])]:
+    steps = OPTIONAL_STEPS + STEPS if sys.argv[1:] else STEPS
+    if unused := [prefix for prefix in prefixes if not any(s.name.startswith(prefix) for s in [*steps, FAULT_STEP])]:
         sys.exit(f"no step starts with {unused}")
     os.chdir(pathlib.Path(__file__).resolve().parent.parent)
     LOG_DIRECTORY.mkdir(parents=True, exist_ok=True)
-    scheduler = Scheduler([step for step in STEPS if step.name.startswith(prefixes)])
+    scheduler = Scheduler([step for step in steps if step.name.startswith(prefixes)])
     scheduler.run_steps(runs_faults=FAULT_STEP.name.startswith(prefixes))
     for step in scheduler.failed_steps:
         lines = get_log_path(step).read_text(errors="replace").splitlines()

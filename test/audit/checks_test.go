@@ -272,12 +272,18 @@ func checkSession(history []event, report reportFunc) {
 		}
 	}
 	acceptTimes, changes, windows := map[string]time.Duration{}, newBitrateChanges(), indexWindows(history)
+	isAtLowest := map[string]bool{}
 	for index, e := range history {
 		isChanging := changes.applyEvent(e) != ""
-		if e.Kind == kindAccepted {
+		switch e.Kind {
+		case kindAccepted:
 			acceptTimes[e.Client] = e.At
+		case kindSegment:
+			isAtLowest[e.Client] = e.Rendition == 0
 		}
-		if e.Kind != kindClosedByNode || e.Since != 0 && e.At-e.Since > 5*time.Second || isChanging && e.Class != classFlexible {
+		// A rise may move a viewer that cannot be lowered.
+		mustMove := isChanging && (e.Class != classFlexible || isAtLowest[e.Client])
+		if e.Kind != kindClosedByNode || e.Since != 0 && e.At-e.Since > 5*time.Second || mustMove {
 			continue
 		}
 		isExplained := windows.findAllowance(e.At).exempts(e.Stream)

@@ -238,3 +238,16 @@ func TestAckNeedsOnlyTheHallsOfItsShard(t *testing.T) {
 		}
 	}
 }
+
+func TestRiseMayMoveAFlexibleViewerOnlyAtTheLowestRendition(t *testing.T) {
+	for rendition, expectedCount := range []int{0, 1} {
+		history := []event{
+			{Kind: kindSegment, Client: "viewer", Class: classFlexible, Sequence: testEpoch, Rendition: rendition},
+			{Kind: kindRaised, Sequence: 2 * testEpoch, Detail: string(raiseAny)},
+			{Kind: kindClosedByNode, Client: "viewer", Class: classFlexible},
+		}
+		if violations := listViolations(checkSession, history); len(violations) != expectedCount {
+			t.Errorf("at rendition %d the violations are %v, expected %d", rendition, violations, expectedCount)
+		}
+	}
+}
