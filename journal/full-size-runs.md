@@ -290,7 +290,7 @@ Goodput was 0.927 and 0.973, reach 0.952, the acknowledged share 0.994 and the j
 | Phase | Machines | Half | 90% | Last | Why the last were last |
 | --- | --- | --- | --- | --- | --- |
 | An edge is 90% reserved, s after the opening | 600 | 11.0 | 13.0 | 17.0 | A host with 41% of steal time |
-| A cloud relay that later booted is ordered | 184 | 3.7 | 4.3 | 47.2 | A second order, as starved edges lost capacity |
+| A cloud relay that later booted is ordered | 184 | 3.7 | 4.3 | 47.2 | A later order, when the edges' limits began to fall |
 | It has booted | 184 | 68.7 | 93.2 | 94.3 | A boot of 90 s |
 | It is 90% reserved, s after its boot | 175 | 4.3 | 20.3 | 70.3 | Not traced |
 | It is returned, s after the fall began | 145 | 31.7 | 36.7 | 38.2 | The policy's wait |
@@ -311,10 +311,10 @@ The laboratory took 53 cores for clients and 93 for batching packets. The edges 
 | Finding | Evidence | State |
 | --- | --- | --- |
 | Starved hosts now recover | The two with the most late segments were two thirds idle within 16 s of the end of their steal time. No host opened more than 555,000 connections, against 2.2 million in the fourth run | Fixed |
-| **A host that is left about 3 cores stays saturated while that lasts** | Its edges had shed two thirds of their viewers 6 s after their limits began to fall, but still took 1.1 cores. Its clients took 1.0 to 1.6 cores where 0.3 is usual, and batching 0.7 to 1.3 where 0.3 is. The directory had no heartbeat from its edges for over 30 s | Open. Evacuation cannot free such a host, since its own viewers stay and reconnect |
+| **A host that is left about 3 cores stays saturated while that lasts** | Its edges had shed half to two thirds of their viewers 6 s after their limits began to fall, but still took 1.1 cores. Its clients took 1.0 to 1.6 cores where 0.3 is usual, and batching 0.7 to 1.3 where 0.3 is. The directory had no heartbeat from its edges for over 30 s | Open. Evacuation cannot free such a host, since its own viewers stay and reconnect |
 | The excused time is spread widely | 35 hosts had some. The worst two have 30%, and the worst six 60%; without those six the run would still be void, at 0.0073 | Open. More hosts did not help: steal time doubled between the two runs |
 | Edges return to a host that starves again | Two edges of one host took 3,500 viewers by 192 s, after 30 s with little steal time. At 195 s the steal time was back | Open. Nothing in the guest announces it |
-| The renditions came late | 184 cloud relays booted where 127 had sufficed, so the last boots, at 94 s, were needed | Probably capacity lost to starved hosts; not traced further |
+| The renditions came late | At 168 s the edges' limits were 10% below the fourth run's, so the last boots were needed. From then on the limits sufficed, but 7% of them were free, against 3% | Open. Why the last upgrades took 25 s more is not traced |
 
 ## What stands in the way
 
