@@ -9,6 +9,7 @@ changes, compared them with 0001eadc. It read them and ran no test, except where
 | --- | --- | --- |
 | `TestTracksAreInSyncAfterAnyFaultOfAClock` | A pause of only the video clock, under 2.2 s | The product has [lost that behaviour](skew-evidence.md). It is a known issue with an expected failure, which covers 0.7 s. Nothing tests 2.0 to 2.2 s |
 | The seeds' [expected failures](gate.md#seeds) | Up to 20 misses in each of 4 seeds of 200 | At first only a viewer's first miss was dated, and its relay was ignored, so misses of other causes passed. 21241c80 checks both. A viewer that was shed from the slow relay and misses at its next one still passes, as does a native one under the signature for HLS |
+| The seeds' signature of an encoder's rejoin | An HLS player's miss of an epoch's first segment during a drain | A known issue. At first it excused native viewers too |
 | `.ci/run` | New fuzz inputs | Deliberate. `make test` replays the corpora |
 | `test/faults/run.py` | Nothing, but two cases share their cores | Its markers read only a case's own script, and missed four cases that start a browser through `player_harness.py`. Fixed in 21241c80 |
 | `TestUpgrade` | A roll from 5e76e0c or 547cd82 under load | Those rolls are no longer promised. The roll from 0001eadc has every check, and fault cases still start both older releases |

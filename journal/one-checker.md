@@ -19,6 +19,8 @@ The module's commands for several machines (`load`, `drain`, `read-hall`, `check
 | "An estimate rose" compared the answers to two tickets of a viewer that had hedged its join | The old checker | Answers are matched by ticket |
 | A segment that was archived while the other hall was down was never acknowledged | The product, by the new scenario `archive` | Fixed |
 | A slowed site link delays the most watched stream at 70% of its load too, under both checkers | The product | The known issue is wider, and the only expected failure |
+| A relay that was catching up answered 400 to the blocked reload of a player that had failed over to it | The product, by `overlap` in 2 runs of 3 | Fixed: 503 |
+| A viewer with `lower=1` could never be moved by a rise, not even at the lowest rendition, where the promise allows it | The audit's rule, by the tour and `everything` | Only there it is now allowed |
 | Any end passed in an exempt window, and an expiry counted although a later epoch had cancelled it | The port, by a second model's reading | Fixed |
 
 The first runs of `restore`, `overlap` and `everything` (twice) failed by errors of the ported rules. The first 15 runs of the old `cuts` were starved of CPU, and are void.
@@ -30,15 +32,24 @@ sent the viewer to the entry port. It now refuses at once. The tour has this fau
 
 **Admissions overtook older tickets in `churn`:** 368 of 1,297 in a repetition. About 45% came from a relay that had returned, and had no minimum wait yet. The others
 overtook a few stragglers. The queue now orders by the whole cluster's tickets (9ee99db0).
+A later run still had 327 of 1,212, and 325 of those overtook one viewer. A paused relay had admitted a request that this viewer had given up, and so redeemed its ticket. When the viewer next
+retried there, 20 s later, it lost its 85 s. A relay now admits no retry that has waited through its pause. Counting only the second late admission was tried first, and let one ticket admit two viewers.
 
 **`cuts` missed a segment after the site's return.** Seven runs and 56 further cuts did not repeat it. A harsher copy, with 32 streams and 22 cuts, did: seven viewers of parts
 and two HLS players missed one segment each, all within the 7 s in which [catch-up is paid from the budget](../docs/shared-links.md#one-budget-pays-for-recovery).
 A relay that does not pay subscribes with `FutureCursor`. It then got only the later parts of the segment in progress, and could never assemble it. The parent now sends that segment
-from its first part. That cause comes from reading and a unit test; the original run left no log that could confirm it. A segment that was complete by then is still skipped, by design.
+from its first part. A segment that was complete by then is still skipped, by design.
+
+| The harsher copy, one run each, side by side | Native viewers' misses | HLS players' misses | Parts that arrived without their first |
+| --- | --- | --- | --- |
+| Before | 43 | 7 | 862, among them two of the three missed segments that were looked up |
+| After | 1 | 0 | 371 |
+
+The original failure left no log, so its cause is inferred. `cuts` then passed with seeds 1 to 11.
 
 ## Seeds
 
-Series on 583816fa and on a build of an hour later, from seeds 200 and 2000.
+Series on 583816fa and on a build of an hour later, from seeds 200 and 2000: about 2,300 seeds, of which 16 failed.
 
 | Seeds | Cause | State |
 | --- | --- | --- |
@@ -49,4 +60,5 @@ Series on 583816fa and on a build of an hour later, from seeds 200 and 2000.
 | 1140, 2020 | After a cut on a link that is 84 to 91% used, a second wave of duplicates and catch-up fills it | The same; 2020 still fails |
 | 1172, 2244 | An edge is cut off on a nearly full link. Another edge is short some seconds later, and queues a least watched stream | The same; both still fail |
 | 2484 | Recovery took 13% of a slowed link, where 10% is allowed | Open, in the known issue of slowed links |
+| 2740, 2884; 2973 | Dropped sessions after cuts; a backlog of 7 segments where 5 are allowed | Open; not traced |
 | 1275 | The judge counted a stalled viewer of a killed process as attached | Open; an error of the judge |
