@@ -33,7 +33,7 @@ The median time to the first picture over the path's mean round trip, for viewer
 | Low-Latency HLS, failover | 5 | | | 5.2 to 6.9 | | | 8.8 to 8.9 |
 | HLS, failover | 5 | 12.7 | 14.0 | 13.7 to 16.9 | 7.4 | 7.8 | 8.1 to 8.3 |
 
-"After" is from the two void runs below. The earlier columns have one figure for steered and plain HLS.
+"After" is from the two void runs of 70dc0921 below. The earlier columns have one figure for steered and plain HLS.
 
 ## Each change's own gain
 
@@ -81,6 +81,10 @@ Only the simulated players that stand for the browser player use the inline star
 | The same; 1 | 16 idle cores | 0.867 | 0.29, 1.12 | 1.27% | Failed |
 | 70dc0921; 1 | 24 cores of a busy host | 0.881 | 0.299, 1.02 | 1.10% | Void: 6.6% of the packets were late. The part delay's p99 was 1.35 s |
 | The same; 2 | The same | 0.869 | 0.311, 1.26 | 0.96% | Void: 28% were late, which the relays took for a full site link |
+| b58237b5; 1 | 16 cores of a host that stalled | 0.874 | 0.308, 1.40 | 1.18% | Void: a stall of 0.8 s. 24 segments were missed beyond the allowances |
+| The same; 2 | The same | 0.858 | 0.297, 1.30 | 0.68% | Void: a stall of 1.3 s |
+
+With seed 2, both runs gathered 600 to 730 joins, since one hint of a shortage meant 5 minutes of gathering. Each hint now adds 5 s. `site-uplink` has not run with that.
 
 The limit on misses leaves little room. With seed 1, ten viewers that insist on 2.56 Mbit/s miss 28% of their segments, which alone is over 0.8% of the class's. HLS players at the paused edge add 0.1%.
 

@@ -18,14 +18,16 @@ const (
 	maxCopyShare = 0.5
 	// Copies below idleCopyShare of those links are taken not to fill a site's link that has no measurement.
 	idleCopyShare = 0.02
-	// gatherHoldTime follows a shortage. Gathering itself ends that, and would otherwise be switched on and off.
+	// Gathering itself ends a shortage, and would be switched on and off. So each hint of a shortage adds
+	// gatherHoldStep to it, up to gatherHoldTime. One burst then costs the viewers only seconds of redirects.
+	gatherHoldStep = 5 * time.Second
 	gatherHoldTime = 5 * time.Minute
 )
 
 // copySupply is what the hints show of the site's capacity for further copies.
 type copySupply struct {
 	isKnown bool
-	// shortUntil is gatherHoldTime after the latest sign of a shortage.
+	// shortUntil is when the gathering after a shortage ends.
 	shortUntil time.Time
 }
 
@@ -40,7 +42,8 @@ func (c *Controller) observeCopySupply(loads *topology.Loads) {
 	// The measurement needs two subscribers at one central relay, which a cluster with few copies lacks.
 	c.copySupply.isKnown = hint.IsMeasured || float64(hint.CopyRate) < idleCopyShare*centralRate
 	if sitelink.IsQueueing(&hint.SiteLinkUse) || float64(hint.CopyRate) > maxCopyShare*centralRate {
-		c.copySupply.shortUntil = loads.ReceivedAt.Add(gatherHoldTime)
+		remainingTime := max(c.copySupply.shortUntil.Sub(loads.ReceivedAt), 0)
+		c.copySupply.shortUntil = loads.ReceivedAt.Add(min(remainingTime+gatherHoldStep, gatherHoldTime))
 	}
 }
 

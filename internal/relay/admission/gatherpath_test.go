@@ -21,19 +21,27 @@ func TestDistantViewerIsGatheredOnlyWhileCopiesMayBeScarce(t *testing.T) {
 	entry.SetView(c.view)
 	const distant = 70 * time.Millisecond
 	quiet := topology.SiteLinkUse{IsMeasured: true}
-	for index, step := range []struct {
+	queueing := topology.SiteLinkUse{IsMeasured: true, QueueShare: 0.5}
+	type step struct {
 		elapsed, roundTrip time.Duration
 		use                topology.SiteLinkUse
 		expected           Action
-	}{
+	}
+	steps := []step{
 		{time.Second, distant, topology.SiteLinkUse{CopyRate: testRate / 10}, Redirect},
 		{time.Second, distant, topology.SiteLinkUse{}, Subscribe},
 		{time.Second, distant, quiet, Subscribe},
 		{time.Second, time.Millisecond, quiet, Redirect},
-		{time.Second, distant, topology.SiteLinkUse{IsMeasured: true, QueueShare: 0.5}, Redirect},
-		{gatherHoldTime / 2, distant, quiet, Redirect},
-		{gatherHoldTime, distant, quiet, Subscribe},
-	} {
+		{time.Second, distant, queueing, Redirect},
+		{gatherHoldStep / 2, distant, quiet, Redirect},
+		{gatherHoldStep, distant, quiet, Subscribe},
+	}
+	for range 200 {
+		steps = append(steps, step{time.Second, distant, queueing, Redirect})
+	}
+	steps = append(steps,
+		step{gatherHoldTime / 2, distant, quiet, Redirect}, step{gatherHoldTime * 3 / 5, distant, quiet, Subscribe})
+	for index, step := range steps {
 		c.now = c.now.Add(step.elapsed)
 		c.tick()
 		entry.SetLoads(&topology.Loads{ReceivedAt: c.now, SiteLink: topology.SiteLinkHint{SiteLinkUse: step.use}})
