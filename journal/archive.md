@@ -49,6 +49,10 @@ It now answers a gateway's query from the catalog too. Holding the peer's log un
 
 The first two rows also differ in their cores. Through the page cache, `pread` took a third of an upload's CPU. [The store's journal](store.md) had found no gain from `O_DIRECT` for repair, on a busier machine.
 
+At 2.5 Gbit/s, 398 MB/s into each hall, all nine rounds failed: the archive fell behind, and in eight the p99 was 0.9 to 18 s. I took the shared disk for the cause, but three rounds with the logs in memory were worse.
+The worst rounds uploaded the least, 16 MB/s, so the uploads' own load is not the cause. A hall that is behind frees nothing, and this virtual machine is slow to back [new blocks and pages](store.md#a-disk-with-two-speeds), which would sustain the state.
+That is a guess. The control, a round without an archive that frees nothing, was not run, and a fault of the archive is not ruled out.
+
 ## Not solved
 
 - Keeping a show whose first objects retention has just removed lists their segments at a hall whose catalog was rebuilt within the retention. They answer 404.
