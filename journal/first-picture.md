@@ -25,15 +25,15 @@ The median time to the first picture over the path's mean round trip, for viewer
 | Player | Least | 70 ms: first | Before | After | 180 ms: first | Before | After |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | Native | 3 | 4.8 | 4.6 | 4.1 | 5.0 | 4.7 | 3.9 |
-| Low-Latency HLS | 5, inline 3 | 7.4 | 6.6 | 4.1 to 4.3 | 7.1 | 8.4 | 3.9 to 4.1 |
-| Steered HLS | 5, inline 3 | 8.4 | 8.0 | 5.9 to 6.2 | 9.2 | 8.5 | 5.8 to 6.2 |
-| Plain HLS | 5 | 8.4 | 8.0 | 8.2 to 8.5 | 9.2 | 8.5 | 8.1 to 8.5 |
-| Native, with one redirect | 6 | 9.4 | 10.6 | 8.7 to 9.3 | | | 7.6 to 8.3 |
-| Native, failover | 3 | 3.6 | 3.6 | 3.7 to 3.9 | 3.5 | 3.6 | 3.6 |
-| Low-Latency HLS, failover | 5 | | | 5.2 to 6.9 | | | 8.8 to 8.9 |
-| HLS, failover | 5 | 12.7 | 14.0 | 13.7 to 16.9 | 7.4 | 7.8 | 8.1 to 8.3 |
+| Low-Latency HLS | 5, inline 3 | 7.4 | 6.6 | 4.0 to 4.2 | 7.1 | 8.4 | 4.0 |
+| Steered HLS | 5, inline 3 | 8.4 | 8.0 | 6.0 | 9.2 | 8.5 | 5.7 to 5.9 |
+| Plain HLS | 5 | 8.4 | 8.0 | 8.3 to 8.6 | 9.2 | 8.5 | 7.9 to 8.7 |
+| Native, with one redirect | 6 | 9.4 | 10.6 | 9.0 to 9.4 | | | 8.4 to 8.8 |
+| Native, failover | 3 | 3.6 | 3.6 | 3.7 | 3.5 | 3.6 | 3.5 to 3.6 |
+| Low-Latency HLS, failover | 5 | | | 6.4 to 6.7 | | | 8.7 |
+| HLS, failover | 5 | 12.7 | 14.0 | 12.1 to 15.1 | 7.4 | 7.8 | 8.2 to 8.7 |
 
-"After" is from the two void runs of 70dc0921 below. The earlier columns have one figure for steered and plain HLS.
+"After" is from the two full runs of 8eafa927 below, and the earlier columns from a third of the scenario. Those have one figure for steered and plain HLS.
 
 ## Each change's own gain
 
@@ -69,7 +69,7 @@ Only the simulated players that stand for the browser player use the inline star
 | --- | --- |
 | Starting LTE viewers at the lowest rendition | A wrong guess again: during the sale most already start there |
 | Letting distant newcomers take what is held for offline viewers | That hold caused about half of the redirects in void runs of a small copy. But it is promised to viewers that return, and it now leaves out the usual unclean exits |
-| A shorter HLS failover | Of its 13.6 round trips at 70 ms, 9.1 pass before the segment is requested, apparently while it is still being captured. The measure mostly shows the segment's length. A quarter to a half are redirected, which remains |
+| A shorter HLS failover | Of its 13.6 round trips at 70 ms, 9.1 pass before the segment is requested, apparently while it is still being captured. The measure mostly shows the segment's length. It was not changed |
 | A slower raise of the rate behind a policer | It was [tried before](bugs/policer-overloads-viewers.md). Finding a policer without hurting viewers needs probes with the relay's own bytes |
 
 ## `phone-crowd` in full
@@ -83,8 +83,12 @@ Only the simulated players that stand for the browser player use the inline star
 | The same; 2 | The same | 0.869 | 0.311, 1.26 | 0.96% | Void: 28% were late, which the relays took for a full site link |
 | b58237b5; 1 | 16 cores of a host that stalled | 0.874 | 0.308, 1.40 | 1.18% | Void: a stall of 0.8 s. 24 segments were missed beyond the allowances |
 | The same; 2 | The same | 0.858 | 0.297, 1.30 | 0.68% | Void: a stall of 1.3 s |
+| 8eafa927; 506 | 16 idle cores | 0.874 | 0.297, 0.97 | 0.86% | **Passed** |
+| The same; 2 | The same | 0.872 | 0.29, 1.01 | 0.69% | **Failed:** 326 joins took over 1 s, and 320 may |
 
-With seed 2, both runs gathered 600 to 730 joins, since one hint of a shortage meant 5 minutes of gathering. Each hint now adds 5 s. `site-uplink` has not run with that.
+With seed 2, both void runs gathered 600 to 730 joins, and one hint of a shortage meant 5 minutes of gathering. Each hint now adds 5 s. `site-uplink` has not run with that.
+
+Seed 1 has no valid run of the last code. Of the joins over 1 s, over 70% are on the poor path, and two fifths are HLS without parts there. The hold for offline viewers still causes two fifths of the redirects or more.
 
 The limit on misses leaves little room. With seed 1, ten viewers that insist on 2.56 Mbit/s miss 28% of their segments, which alone is over 0.8% of the class's. HLS players at the paused edge add 0.1%.
 
