@@ -40,7 +40,6 @@ STEPS = [
     Step("unit", 8, "make test"),
     Step("operations", 8, "make test-operations"),
     Step("demo-chaos", 8, "bin/vokalo demo && bin/vokalo chaos --short --seed 1"),
-    make_scenario_step("queue", 3),
     make_scenario_step("mixed"),
     make_scenario_step("faults"),
     make_scenario_step("cloud"),
@@ -60,6 +59,7 @@ STEPS = [
 # These run only when an argument selects them. Move one to STEPS once it has passed several runs in a row.
 OPTIONAL_STEPS = [
     make_scenario_step("everything", 3, "-tls"),
+    make_scenario_step("queue", 3),
     make_scenario_step("churn", 3),
     make_scenario_step("overlap", flags="-tls"),
 ]

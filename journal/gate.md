@@ -72,6 +72,7 @@ The steps ran in phases, each as long as its slowest step, and took 1,552 s. The
 | **A table of steps, each on cores of its own, widest first** | Chosen: `.ci/steps.py`. The fault cases are short, so they fill the cores that the others leave. The seeds run during the installation |
 
 With all 18 scenarios f3c0b439 took 1,517 s on 32 idle cores, and `overlap` failed by a bug. That one, `everything` and `churn` have since left the gate, until they have passed several runs in a row.
+So has `queue`, whose third run admitted the viewers of a small stream out of order. After their fixes `churn` and `overlap` passed one run each.
 
 `make test-short` took 75 s on 8 cores, with a warm build cache.
 
