@@ -69,6 +69,9 @@ The same fleet, with `may_shed`, so a queued viewer counts as a drop and its seg
 The fleet's limit is thus about 24%, where the ideal system's is 38%: the budget fills the site's link to three quarters, and a search's handshakes weigh 25 times too much on links that are scaled down.
 Beyond it, each further displaced viewer adds 0.5 to 1.4 drops. At 40% the change gains nothing, since nothing is left to find.
 
+That first kept chains of any length. In seed 83 a player then took four redirects through overloaded edges for every segment, a second in all, and stayed 7 s late for 15 s.
+Only a chain of two is kept now; the table is from before that. A holder that learnt where its session had landed would need none, but that takes a further redirect, and was not built.
+
 I expected pacing to protect the copies from the catch-up of the displaced, and it did spare undisturbed viewers at 40%. But a paced link does not queue, so its estimate rose to 2.9 times its rate
 within 3 s. `TestLossThatFillsTheSiteLinkDisturbsNobodyElse` then missed 152 to 3,168 segments on eight seeds. Without pacing, 10 of 12 seeds pass; the others have 3 misses, and 4 lowered viewers, when the edges return.
 

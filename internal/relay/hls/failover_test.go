@@ -166,6 +166,17 @@ func TestLaterSegmentsFollowTheRedirectsOfTheFirst(t *testing.T) {
 	}
 }
 
+func TestLongChainOfRedirectsIsNotKept(t *testing.T) {
+	for hopCount, expected := range []bool{true, true, false, false} {
+		current := session{redirectedHopCount: hopCount}
+		next := current.redirected
+		next.Sequence++
+		if actual := current.keepsTarget(next, hopCount); actual != expected {
+			t.Errorf("keepsTarget = %v after %d redirects, expected %v", actual, hopCount, expected)
+		}
+	}
+}
+
 func TestForwardedSessionIsSentBackToItsHolder(t *testing.T) {
 	c := startCluster(t, "", "edge-0", "edge-1", "edge-2")
 	listed, variant := c.relays["edge-1"], c.joinEarlier("edge-0", "edge-1")

@@ -93,13 +93,14 @@ type session struct {
 // keepsTarget reports whether a request for name, after hopCount redirects, goes where the session is placed. Each
 // segment thus follows the previous one to the session's reservation, instead of searching again and leaving another.
 // A request that comes again does not: its target has failed, or has named this relay in turn. Nor does one that is
-// redirected to a relay which has so far been the first to get the session's requests.
+// redirected to a relay which has so far been the first to get the session's requests, or one that has been redirected
+// twice: a longer chain of full relays takes as long as the segment lasts, so its player would never catch up.
 func (s *session) keepsTarget(name playlist.Name, hopCount int) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	isLaterPart := name.Kind == playlist.KindPart && name.PartIndex > s.redirected.PartIndex
 	isRepeated := name.Sequence == s.redirected.Sequence && !isLaterPart
-	return !isRepeated && (hopCount == 0 || s.redirectedHopCount > 0)
+	return !isRepeated && (hopCount == 0 || hopCount == 1 && s.redirectedHopCount == 1)
 }
 
 // matches reports whether r belongs to s, which saves a connection the lookup.
