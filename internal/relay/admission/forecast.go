@@ -44,8 +44,7 @@ type forecast struct {
 }
 
 func (c *Controller) advanceForecast(elapsed time.Duration) {
-	f, viewers := &c.forecast, c.ledger.GetViewerTotal()
-	demand := viewers.Rate + viewers.Deficit + c.queue.total.rate
+	f, demand := &c.forecast, c.getDemand()
 	copy(f.recentGrowths[1:], f.recentGrowths[:])
 	f.recentGrowths[0] = demand - f.lastDemand + f.spilled
 	f.releaseRate += ledger.GetSmoothingWeight(elapsed, rateSmoothing) * (f.released/elapsed.Seconds() - f.releaseRate)
@@ -64,6 +63,11 @@ func (c *Controller) advanceForecast(elapsed time.Duration) {
 	for _, rate := range f.parentRates {
 		f.maxParentRate = max(f.maxParentRate, rate)
 	}
+}
+
+func (c *Controller) getDemand() float64 {
+	viewers := c.ledger.GetViewerTotal()
+	return viewers.Rate + viewers.Deficit + c.queue.total.rate
 }
 
 // recordLowestRate counts a first attempt into getStartShare.
@@ -95,14 +99,27 @@ func (c *Controller) getGrowth() (growth float64) {
 	for index, amount := range f.recentGrowths {
 		added += amount
 		seconds := float64(index+1) * TickInterval.Seconds()
-		turnover := max(added, 0) + 2*f.releaseRate*seconds // arrivals and departures
-		deviation := math.Sqrt(turnover * c.ledger.GetTypicalRate())
+		deviation := c.getDeviation(added, seconds)
 		growth = max(growth, (added-burstDeviations*deviation)/seconds)
 		if index+1 == surgeEndTicks && added > growthDeviations*deviation {
 			growth = max(growth, added/seconds)
 		}
 	}
 	return growth
+}
+
+// getDeviation returns the standard deviation of the demand that is added in seconds by chance.
+func (c *Controller) getDeviation(added, seconds float64) float64 {
+	turnover := max(added, 0) + 2*c.forecast.releaseRate*seconds // arrivals and departures
+	return math.Sqrt(turnover * c.ledger.GetTypicalRate())
+}
+
+// isFillingWithinTick reports whether the arrivals since the latest tick exceed chance, and as many again would take
+// the capacity for upgrades. The hold for that surge would come too late.
+func (c *Controller) isFillingWithinTick() bool {
+	added := c.getDemand() - c.forecast.lastDemand
+	isBeyondChance := added > growthDeviations*c.getDeviation(added, TickInterval.Seconds())
+	return isBeyondChance && c.getGrowth() == 0 && added > c.getFree(ledger.PriorityUpgrade)
 }
 
 // getExpectedSurge returns the rate that the rest of a surge would need, at the lowest renditions that it accepts.

@@ -48,6 +48,16 @@ func TestSurgeStartsLowAfterItsFirstTick(t *testing.T) {
 	}
 }
 
+func TestSurgeThatWouldFillARelayWithinOneTickStartsLow(t *testing.T) {
+	c := newTestCluster(1, 1)
+	relay := c.relays["edge-0"]
+	c.tick()
+	fittingCount := int(relay.GetFree(ledger.PriorityUpgrade) / testRates[2])
+	if rendition := addNewcomers(c, relay, fittingCount*2/3, true); rendition != 0 {
+		t.Errorf("rendition = %d after two thirds of the %d viewers that fit, expected 0", rendition, fittingCount)
+	}
+}
+
 func TestOnlyOfflineViewersBeyondTheUsualShareAreHeld(t *testing.T) {
 	const rate = 0.0005 * testRate
 	c := newTestCluster(4, 1)

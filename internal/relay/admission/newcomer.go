@@ -60,7 +60,8 @@ func (c *Controller) selectRendition(n *newcomer) int {
 	if !n.AcceptLower || c.settings.DisableAdmitLow {
 		return n.Requested
 	}
-	if c.getFree(ledger.PriorityUpgrade) < n.requestedRate+c.ledger.GetViewerTotal().Deficit {
+	fitsUpgrades := c.getFree(ledger.PriorityUpgrade) >= n.requestedRate+c.ledger.GetViewerTotal().Deficit
+	if !fitsUpgrades || c.isFillingWithinTick() {
 		return n.findAvailableRendition(0)
 	}
 	return n.findAvailableRendition(n.Requested)
