@@ -58,3 +58,9 @@ once and compiles.
 When they were run, the seeds detected 17 of 19 mutations. `budget` and `priority` had each gained a second defence, so undoing one changed nothing. They now undo both, and are detected.
 
 A second model also read the later change to `backfill-under-faults.py`. It only requires a larger backlog before the restore, and allows six cuts to get one; no check changed.
+
+## A connection to a killed process is no client of its successor
+
+In seed 147 a draining edge lost power, restarted 4.4 s later, sealed empty and was removed. A viewer in the background was still reading its buffer from the first process, and noticed the loss 0.13 s after the removal.
+The judge counted `drain_incomplete`, although no relay can know of that connection. It now skips an interval only if it ended with a lost connection, every connection in it began before the kill, and the node had restarted.
+HLS dependencies always count. `TestRemovalAfterARestartCountsOnlyTheNewProcess` has the case and two controls.
