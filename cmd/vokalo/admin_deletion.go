@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/vokalo-live/vokalo/client/admin"
+	"github.com/vokalo-live/vokalo/internal/directory/admin"
 )
 
 func newDeleteRecordingsCommand() *cobra.Command {

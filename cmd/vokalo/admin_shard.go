@@ -8,8 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/vokalo-live/vokalo/client/admin"
-	"github.com/vokalo-live/vokalo/internal/directory/adminview"
+	"github.com/vokalo-live/vokalo/internal/directory/admin"
 )
 
 func newShardCommand() *cobra.Command {
@@ -31,7 +30,7 @@ func newShardCommand() *cobra.Command {
 func printShards(output io.Writer, shards admin.Shards) {
 	fmt.Fprintln(output, "SHARD  GROUPS  FROM EPOCH")
 	initialCount := shards.Count - len(shards.Additions)
-	for shard, groups := range adminview.ParseShards(shards).ListGroups() {
+	for shard, groups := range shards.ListGroups() {
 		firstEpoch := uint32(1)
 		if shard >= initialCount {
 			firstEpoch = shards.Additions[shard-initialCount].FirstEpoch

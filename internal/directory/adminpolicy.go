@@ -3,14 +3,13 @@ package directory
 import (
 	"net/http"
 
-	"github.com/vokalo-live/vokalo/internal/directory/adminview"
 	"github.com/vokalo-live/vokalo/internal/directory/state"
 )
 
 func (t *term) servePolicy(*http.Request) (any, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return adminview.DescribePolicy(t.state.Policy), nil
+	return t.state.Policy, nil
 }
 
 func (t *term) servePolicyChange(request *http.Request) (any, error) {

@@ -1,7 +1,6 @@
 package directory
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,7 +13,6 @@ import (
 	"github.com/vokalo-live/vokalo/internal/cue"
 	"github.com/vokalo-live/vokalo/internal/directory/leader"
 	"github.com/vokalo-live/vokalo/internal/directory/protocol"
-	"github.com/vokalo-live/vokalo/internal/directory/replica"
 	"github.com/vokalo-live/vokalo/internal/directory/state"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
@@ -32,15 +30,17 @@ func (s *server) newNodeHandler() http.Handler {
 	mux.Handle("POST "+pathJournalEntries, s.requireRole(http.HandlerFunc(s.serveJournalEntries), topology.RoleDirectory))
 	routes := s.newLeaderAdminHandler()
 	mux.Handle("/v1/", s.requireRole(s.requireAdminToken(requireDefinedInput(routes, routes)), topology.RoleDirectory))
-	heartbeats := s.callers.recordCalls(s.newLeaderHandler((*term).serveHeartbeat))
-	mux.Handle("POST "+protocol.PathHeartbeat, s.requireRole(heartbeats, topology.RoleRelay, topology.RoleOrigin))
-	for path := range sellerPlanners {
-		mux.Handle("POST "+path, s.requireRole(s.newSingleCallHandler(path), topology.RoleRelay))
+	mux.Handle("POST "+protocol.PathHeartbeat,
+		s.requireRole(s.callers.recordCalls(adaptNodeCall(s, (*term).handleHeartbeat)), topology.RoleRelay, topology.RoleOrigin))
+	var sellerCalls callGate
+	for path, handler := range map[string]http.Handler{
+		protocol.PathOpen:       adaptSellerCall(s, &sellerCalls, (*term).handleOpen),
+		protocol.PathRenew:      adaptSellerCall(s, &sellerCalls, (*term).handleRenew),
+		protocol.PathCheckToken: adaptSellerCall(s, &sellerCalls, (*term).handleTokenCheck),
+	} {
+		mux.Handle("POST "+path, s.requireRole(handler, topology.RoleRelay))
 	}
-	mux.Handle("POST "+protocol.PathBatch, s.requireRole(adaptNodeCall(s, (*term).handleBatch), topology.RoleRelay))
 	mux.Handle("POST "+protocol.PathDrain, s.requireRole(adaptNodeCall(s, (*term).handleDrain), topology.RoleRelay))
-	mux.Handle("POST "+protocol.PathExperience, s.requireRole(http.HandlerFunc(s.receiveExperience), topology.RoleRelay))
-	s.addExperienceRoutes(mux, func(local http.Handler) http.Handler { return s.requireRole(local, topology.RoleDirectory) })
 	mux.HandleFunc("POST "+protocol.PathEnroll, s.serveEnroll)
 	return mux
 }
@@ -89,33 +89,20 @@ func getStatusCode(err error) int {
 func adaptNodeCall[Request any](
 	s *server, handle func(*term, context.Context, auth.Identity, *Request) (any, error),
 ) http.Handler {
-	return s.newLeaderHandler(func(t *term, ctx context.Context, peer auth.Identity, body []byte) ([]byte, error) {
-		var request Request
-		if err := protocol.ParseRequest(body, &request); err != nil {
-			return nil, fmt.Errorf("%w: %w", state.ErrInvalid, err)
-		}
-		reply, err := handle(t, ctx, peer, &request)
-		if err != nil {
-			return nil, err
-		}
-		return protocol.EncodeBody(reply)
-	})
-}
-
-// newLeaderHandler answers with the body that serve returns for a request's, or names the leader.
-func (s *server) newLeaderHandler(
-	serve func(*term, context.Context, auth.Identity, []byte) ([]byte, error),
-) http.Handler {
 	call := func(request *http.Request) ([]byte, error) {
 		current, err := s.getTerm()
 		if err != nil {
 			return nil, err
 		}
-		body, err := protocol.ReadBody(request.Body)
-		if err != nil {
+		var decoded Request
+		if err := protocol.DecodeBody(request.Body, &decoded); err != nil {
 			return nil, fmt.Errorf("%w: %w", state.ErrInvalid, err)
 		}
-		return serve(current, request.Context(), auth.GetPeer(request.TLS), body)
+		reply, err := handle(current, request.Context(), auth.GetPeer(request.TLS), &decoded)
+		if err != nil {
+			return nil, err
+		}
+		return protocol.EncodeBody(reply)
 	}
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		body, err := call(request)
@@ -131,18 +118,48 @@ func (s *server) newLeaderHandler(
 	})
 }
 
-var errBusy = fmt.Errorf("%w: the leader is short of CPU time", state.ErrUnavailable)
+func (t *term) handleOpen(ctx context.Context, peer auth.Identity, request *protocol.OpenRequest) (any, error) {
+	issuedAt, extension, err := t.authorizeOpen(peer, request)
+	if err != nil {
+		return nil, err
+	}
+	if err := t.checkAuthority(); err != nil {
+		return nil, err
+	}
+	open := &state.Open{Stream: request.Stream, TokenIssuedAt: issuedAt, NamesShow: true}
+	t.mutex.Lock()
+	open.EpochCount = t.tracker.SelectEpochCount(t.state, request, t.getElapsed())
+	t.mutex.Unlock()
+	result, err := t.commit(ctx, state.Command{Open: open})
+	if err != nil {
+		return nil, err
+	}
+	t.metrics.opens.Inc()
+	grant := auth.Grant{
+		Stream: request.Stream, Epoch: result.Epoch, LaterEpochCount: result.LastEpoch - result.Epoch,
+		Show: result.Show, TokenExtension: extension,
+	}
+	grant.TokenBitrate = auth.PeekPublishRight(request.Token).Bitrate
+	return t.signGrant(grant, false)
+}
 
-// acquireSlot also fails if t has ended during the wait.
-func (t *term) acquireSlot(ctx context.Context, slot *workSlot) error {
-	if slot.acquire(ctx) != nil {
-		return errBusy
+func (t *term) handleRenew(_ context.Context, _ auth.Identity, request *protocol.RenewRequest) (any, error) {
+	grant, err := t.keys.VerifyGrant(request.Grant)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", state.ErrInvalid, err)
 	}
-	if current, _ := t.getTerm(); current != t {
-		slot.release()
-		return replica.ErrNotLeader
+	return t.signGrant(grant, true)
+}
+
+func (t *term) signGrant(grant auth.Grant, isRenewal bool) (protocol.OpenReply, error) {
+	t.mutex.Lock()
+	t.tracker.FillGrant(t.state, &grant, t.getElapsed())
+	if isRenewal {
+		t.tracker.ClaimHeadroom(grant, t.getElapsed())
 	}
-	return nil
+	t.mutex.Unlock()
+	signed, err := t.keys.SignGrant(grant)
+	return protocol.OpenReply{Grant: signed}, err
 }
 
 func (t *term) handleDrain(ctx context.Context, peer auth.Identity, request *protocol.DrainRequest) (any, error) {
@@ -161,76 +178,36 @@ func (t *term) logDrain(drain state.Drain) {
 	t.logger.Info("drain started", "node", drain.NodeID, "cause", drain.Cause)
 }
 
-// serveHeartbeat waits its turn. A node has one heartbeat in flight, so a slow leader gets fewer.
-func (t *term) serveHeartbeat(ctx context.Context, peer auth.Identity, body []byte) ([]byte, error) {
-	waitContext, cancel := context.WithTimeout(ctx, leader.MaxHeartbeatWait)
-	defer cancel()
-	slot := t.work.newSlot(classHeartbeat)
-	if err := t.acquireSlot(waitContext, slot); err != nil {
-		t.mutex.Lock()
-		defer t.mutex.Unlock()
-		t.tracker.RecordUnservedHeartbeat(t.state, peer.NodeID, t.getElapsed())
-		return nil, err
-	}
-	defer slot.release()
-	heartbeat := new(protocol.Heartbeat)
-	if err := cmp.Or(protocol.ParseRequest(body, heartbeat), heartbeat.Unpack()); err != nil {
-		return nil, fmt.Errorf("%w: %w", state.ErrInvalid, err)
-	}
+func (t *term) handleHeartbeat(ctx context.Context, peer auth.Identity, heartbeat *protocol.Heartbeat) (any, error) {
 	if err := checkCaller(peer, heartbeat.NodeID); err != nil {
 		return nil, err
 	}
 	t.metrics.heartbeats.Inc()
+	leader.SortReports(heartbeat.Report.Streams)
 	t.mutex.Lock()
 	inheritance := t.tracker.PlanInheritance(t.state, peer.Tier, heartbeat)
 	t.mutex.Unlock()
-	if inheritance != nil || heartbeat.Activate != nil {
-		slot.release()
-		if err := t.registerNode(ctx, peer, heartbeat, inheritance); err != nil {
-			return nil, err
-		}
-		if err := t.acquireSlot(ctx, slot); err != nil {
-			return nil, err
-		}
-	}
-	reply, err := t.handleHeartbeat(ctx, peer, heartbeat)
-	if err != nil {
-		return nil, err
-	}
-	return protocol.EncodeBody(reply)
-}
-
-// registerNode commits inheritance, unless it is nil, and then the activation that heartbeat may ask for.
-func (t *term) registerNode(
-	ctx context.Context, peer auth.Identity, heartbeat *protocol.Heartbeat, inheritance *state.Inheritance,
-) error {
 	if inheritance != nil {
 		if err := t.execute(ctx, state.Command{Inherit: inheritance}); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	node := heartbeat.Activate
-	if node == nil {
-		return nil
+	if node := heartbeat.Activate; node != nil {
+		t.mutex.Lock()
+		command, err := t.tracker.MakeActivation(t.state, peer.Role, heartbeat)
+		t.mutex.Unlock()
+		if err == nil {
+			err = t.checkActivation(ctx, peer, heartbeat)
+		}
+		if err == nil {
+			err = t.executeActivation(ctx, command)
+		}
+		if err == nil {
+			t.logger.Info("node activated", "node", node.ID, "role", node.Role, "tier", node.Tier)
+		} else if !leader.IsStaleActivation(err) {
+			return nil, err
+		}
 	}
-	t.mutex.Lock()
-	command, err := t.tracker.MakeActivation(t.state, peer.Role, heartbeat)
-	t.mutex.Unlock()
-	if err == nil {
-		err = t.checkActivation(ctx, peer, heartbeat)
-	}
-	if err == nil {
-		err = t.executeActivation(ctx, command)
-	}
-	if err == nil {
-		t.logger.Info("node activated", "node", node.ID, "role", node.Role, "tier", node.Tier)
-	} else if !leader.IsStaleActivation(err) {
-		return err
-	}
-	return nil
-}
-
-func (t *term) handleHeartbeat(ctx context.Context, peer auth.Identity, heartbeat *protocol.Heartbeat) (any, error) {
 	t.addDuplicateFault(heartbeat)
 	t.recordHeartbeatArrival(heartbeat)
 	t.recordPause(heartbeat)
@@ -275,7 +252,7 @@ func (t *term) answerHeartbeat(
 	session := t.tracker.GetSession(t.state.Nodes[heartbeat.NodeID])
 	session.IsDisconnected, _ = ctx.Value(connectionKey{}).(*atomic.Bool)
 	t.recordEvents(heartbeat)
-	reply.Term, reply.AcceptsPackedStreams = t.number, t.state.HasVersion(state.Version4)
+	reply.Term = t.number
 	reply.Cues = t.tracker.GetCueBoard().TakeCues(t.state, session, time.Now())
 	if role == topology.RoleOrigin {
 		encodeCheckpoint = t.tracker.PrepareCheckpoint(t.state, heartbeat.Report.Checkpoint)

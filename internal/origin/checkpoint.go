@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/origin/archive"
 	"github.com/vokalo-live/vokalo/internal/origin/checkpoint"
 	"github.com/vokalo-live/vokalo/internal/origin/history"
 	"github.com/vokalo-live/vokalo/internal/origin/store"
@@ -34,25 +33,16 @@ type checkpointDriver struct {
 	*checkpoint.Keeper
 	source                  CheckpointSource // may be nil
 	saveSignal, eraseSignal chan struct{}
-	archiveSignal           chan struct{} // asks for an erasure in the archive
 }
 
-// newCheckpointDriver accepts a nil openedArchive.
-func newCheckpointDriver(
-	options Options, opened *store.Store, openedArchive *archive.Archive, loaded *topology.Checkpoint,
-) *checkpointDriver {
+func newCheckpointDriver(options Options, opened *store.Store, loaded *topology.Checkpoint) *checkpointDriver {
 	d := &checkpointDriver{
 		source: options.Checkpoints, saveSignal: make(chan struct{}, 1), eraseSignal: make(chan struct{}, 1),
-		archiveSignal: make(chan struct{}, 1),
 	}
-	keeperOptions := checkpoint.Options{
+	d.Keeper = checkpoint.NewKeeper(checkpoint.Options{
 		Shard: options.Node.Shard, Disk: options.FileSystem, Store: opened, Loaded: loaded,
 		OnChange: d.handleChange, Logger: options.Logger,
-	}
-	if openedArchive != nil {
-		keeperOptions.Archive = openedArchive
-	}
-	d.Keeper = checkpoint.NewKeeper(keeperOptions)
+	})
 	d.pollSource()
 	return d
 }
@@ -60,7 +50,6 @@ func newCheckpointDriver(
 func (d *checkpointDriver) handleChange() {
 	alarm.Signal(d.saveSignal)
 	alarm.Signal(d.eraseSignal)
-	alarm.Signal(d.archiveSignal)
 	if d.source != nil {
 		d.source.ReportNow()
 	}

@@ -44,16 +44,12 @@ func (e *Encoder) PutString(value string) {
 	e.buffer = append(e.buffer, value...)
 }
 
-// PutBroadcast appends a broadcast's description, without Omitted.
+// PutBroadcast appends a broadcast's description.
 func (e *Encoder) PutBroadcast(b *segment.Broadcast) {
 	e.PutUint(uint64(b.Epoch))
 	e.PutString(b.Format)
-	e.putRenditions(b.Renditions)
-}
-
-func (e *Encoder) putRenditions(renditions []segment.Rendition) {
-	e.PutUint(uint64(len(renditions)))
-	for _, r := range renditions {
+	e.PutUint(uint64(len(b.Renditions)))
+	for _, r := range b.Renditions {
 		e.PutString(r.Name)
 		e.PutUint(r.Bitrate)
 		e.PutString(r.Codecs)
@@ -172,16 +168,13 @@ func (d *Decoder) GetRest() []byte { return d.rest }
 
 // GetBroadcast reads what PutBroadcast wrote. It does not validate the values.
 func (d *Decoder) GetBroadcast() segment.Broadcast {
-	return segment.Broadcast{Epoch: d.GetUint32(), Format: d.GetString(), Renditions: d.getRenditions()}
-}
-
-func (d *Decoder) getRenditions() (renditions []segment.Rendition) {
+	b := segment.Broadcast{Epoch: d.GetUint32(), Format: d.GetString()}
 	for range d.GetBoundedUint(segment.MaxRenditions) {
-		renditions = append(renditions, segment.Rendition{
+		b.Renditions = append(b.Renditions, segment.Rendition{
 			Name: d.GetString(), Bitrate: d.GetUint(), Codecs: d.GetString(), Width: d.GetUint32(), Height: d.GetUint32(),
 		})
 	}
-	return renditions
+	return b
 }
 
 // GetChunk reads what PutChunk wrote into c, reusing c.Parts.

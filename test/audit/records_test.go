@@ -2,13 +2,13 @@ package audit
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"hash/maphash"
 	"io"
+	"strings"
 	"time"
 )
 
@@ -26,34 +26,19 @@ const (
 )
 
 var (
-	renditionNames  = []string{"low", "medium", "high"}
-	defaultLadder   = newLadder(24000, 48000, 96000)
-	castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
-	errMalformed    = errors.New("malformed record")
-	digestSeed      = maphash.MakeSeed()
+	renditionNames    = []string{"low", "medium", "high"}
+	renditionBitrates = []int{24000, 48000, 96000}
+	castagnoliTable   = crc32.MakeTable(crc32.Castagnoli)
+	errMalformed      = errors.New("malformed record")
 )
 
-type rendition struct {
-	Name    string `json:"name"`
-	Bitrate int    `json:"bitrate"`
-}
-
-type ladder []rendition
-
-// newLadder takes one bitrate per entry of renditionNames, and leaves out those that are 0.
-func newLadder(bitrates ...int) (renditions ladder) {
-	for index, bitrate := range bitrates {
-		if bitrate > 0 {
-			renditions = append(renditions, rendition{renditionNames[index], bitrate})
-		}
+// formatBroadcastHeader returns the value of Vokalo-Broadcast for one bitrate per entry of renditionNames.
+func formatBroadcastHeader(bitrates []int) string {
+	var renditions []string
+	for index, name := range renditionNames {
+		renditions = append(renditions, fmt.Sprintf(`{"name":%q,"bitrate":%d}`, name, bitrates[index]))
 	}
-	return renditions
-}
-
-// formatHeader returns the value of Vokalo-Broadcast.
-func (l ladder) formatHeader() string {
-	renditions, _ := json.Marshal(l) // strings and integers always encode
-	return fmt.Sprintf(`{"format":"synthetic","renditions":%s}`, renditions)
+	return `{"format":"synthetic","renditions":[` + strings.Join(renditions, ",") + `]}`
 }
 
 func encodeRecord(recordType byte, body []byte) []byte {
@@ -76,22 +61,17 @@ func readRecord(reader io.Reader) (recordType byte, body []byte, err error) {
 
 // computeDigest covers everything about a segment that the broadcaster determines.
 func computeDigest(captureMicroseconds, durationMicroseconds uint64, payload []byte) uint64 {
-	fields := [...]uint64{captureMicroseconds, durationMicroseconds, maphash.Bytes(digestSeed, payload)}
-	return maphash.Comparable(digestSeed, fields)
+	sum := sha256.Sum256(append(appendUints(nil, captureMicroseconds, durationMicroseconds), payload...))
+	return binary.BigEndian.Uint64(sum[:])
 }
 
-const segmentHeaderSize = 26
-
-// parseSegment fills Sequence, Rendition and Digest. Only real video may lack the keyframe flag.
-func parseSegment(body []byte, stream string) (event, error) {
-	if len(body) < segmentHeaderSize {
-		return event{}, fmt.Errorf("%w: segment of %d bytes", errMalformed, len(body))
+// parseSegment fills Sequence, Rendition and Digest.
+func parseSegment(body []byte) (event, error) {
+	const headerSize = 26
+	if len(body) < headerSize || crc32.Checksum(body[headerSize:], castagnoliTable) != binary.BigEndian.Uint32(body[22:]) || body[9]&1 == 0 {
+		return event{}, fmt.Errorf("%w: segment of %d bytes is truncated, fails its CRC-32C or lacks its keyframe flag", errMalformed, len(body))
 	}
-	payload, lacksKeyframe := body[segmentHeaderSize:], body[9]&1 == 0 && !isVideoStream(stream)
-	if lacksKeyframe || crc32.Checksum(payload, castagnoliTable) != binary.BigEndian.Uint32(body[22:]) {
-		return event{}, fmt.Errorf("%w: a segment fails its CRC-32C or lacks its keyframe flag", errMalformed)
-	}
-	digest := computeDigest(binary.BigEndian.Uint64(body[10:]), uint64(binary.BigEndian.Uint32(body[18:])), payload)
+	digest := computeDigest(binary.BigEndian.Uint64(body[10:]), uint64(binary.BigEndian.Uint32(body[18:])), body[headerSize:])
 	return event{Sequence: binary.BigEndian.Uint64(body), Rendition: int(body[8]), Digest: digest}, nil
 }
 
@@ -136,8 +116,8 @@ func (c chunk) encodeRecord(isRequested bool) []byte {
 }
 
 // recordSentChunks records the last of chunks, which are the start of a segment, and the segment if it is complete.
-func recordSentChunks(addEvent func(event), sequence uint64, renditions ladder, chunks []chunk, since time.Duration) {
-	for rendition := range renditions {
+func recordSentChunks(addEvent func(event), sequence uint64, chunks []chunk, since time.Duration) {
+	for rendition := range renditionNames {
 		e := event{Kind: kindChunkSent, Sequence: sequence, Rendition: rendition, Since: since}
 		var payload []byte
 		var prefixDigests []uint64
@@ -148,7 +128,6 @@ func recordSentChunks(addEvent func(event), sequence uint64, renditions ladder, 
 		}
 		if addEvent(e); len(chunks) == chunksPerSegment {
 			e.Kind, e.PrefixDigests, e.PayloadDigest = kindSent, prefixDigests, computeDigest(0, 0, payload)
-			e.Ladder = renditions
 			addEvent(e)
 		}
 	}

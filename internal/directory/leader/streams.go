@@ -26,13 +26,13 @@ func (t *Tracker) FillGrant(replicated *state.State, grant *auth.Grant, now time
 	if total.OriginCount > 0 {
 		grant.ReservedBitrate = total.totalBitrate
 	}
-	if t.IsAudienceUnknown(replicated, now) {
+	if t.isAudienceUnknown(replicated, now) {
 		grant.ViewerBitrate = 1 // a takeover at higher bitrates retries with a renewed grant
 	}
 }
 
-// IsAudienceUnknown reports whether a new leader still awaits some relay's report of its streams.
-func (t *Tracker) IsAudienceUnknown(replicated *state.State, now time.Duration) bool {
+// isAudienceUnknown reports whether a new leader still awaits some relay's report of its streams.
+func (t *Tracker) isAudienceUnknown(replicated *state.State, now time.Duration) bool {
 	if now >= FirstLeaseDuration {
 		return false
 	}
@@ -104,8 +104,7 @@ func (s *Session) FindStream(stream string) (topology.StreamReport, bool) {
 }
 
 func findReport(reports []topology.StreamReport, stream string) (topology.StreamReport, bool) {
-	target := topology.StreamReport{Stream: stream}
-	index, isFound := slices.BinarySearchFunc(reports, target, topology.CompareStreamReports)
+	index, isFound := slices.BinarySearchFunc(reports, topology.StreamReport{Stream: stream}, compareReports)
 	if !isFound {
 		return topology.StreamReport{}, false
 	}

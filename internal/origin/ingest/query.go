@@ -37,24 +37,16 @@ func (h *Hall) handleQuery(attached *attachment, request wire.Query) {
 	keys := history.NewKey(attached.stream.id, attached.broadcast.Epoch, query.first).Range()
 	keys.Last += uint64(end - query.first - 1)
 	// The segments that viewers wait for need no disk. lastStored may not cover a lower epoch, as that of a backfill.
-	isNew := keys.First > uint64(attached.stream.lastStored) && attached.broadcast.Epoch >= attached.stream.lowestEpoch
-	if isNew {
+	if keys.First > uint64(attached.stream.lastStored) && attached.broadcast.Epoch >= attached.stream.lowestEpoch {
 		h.answerQueryLocked(attached, query, nil)
-		if h.options.ListWithArchived == nil { // otherwise the peer hall may have archived them, and a second answer says so
-			return
-		}
+		return
 	}
 	attached.queries = append(attached.queries, query)
 	h.options.Store.ReadIndex(func(index Index) {
-		list := index.List
-		if h.options.ListWithArchived != nil {
-			list = h.options.ListWithArchived
-		}
-		entries, err := list(keys, wire.MaxQueryCount)
+		entries, err := index.List(keys, wire.MaxQueryCount)
 		h.hashEntries(attached.stream, entries, nil, func(hashed []hashedEntry) {
 			attached.queries = slices.DeleteFunc(attached.queries, func(other *pendingQuery) bool { return other == query })
-			isRepeat := isNew && len(hashed) == 0
-			if err == nil && attached.state == attachmentAccepted && !isRepeat {
+			if err == nil && attached.state == attachmentAccepted {
 				h.answerQueryLocked(attached, query, hashed)
 			}
 		})

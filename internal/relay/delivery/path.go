@@ -12,8 +12,6 @@ type Path struct {
 	DeliveryRate float64
 	// IsSenderLimited says that the relay ran out of data during that sample, which is then only a lower bound.
 	IsSenderLimited bool
-	// RetransmittedShare is that of all the connection's data packets.
-	RetransmittedShare float64
 }
 
 // GetInitialRate returns the bytes per second at which a new connection starts, or 0 if that is not known.
@@ -30,11 +28,9 @@ type measuredSocket interface{ MeasurePath() Path }
 // MeasurePath describes the path of x's connection. It costs a system call.
 func (x *Exchange) MeasurePath() Path { return x.connection.measurePath() }
 
-// measurePath also updates the result of Exchange.IsPathLong.
-func (c *Connection) measurePath() (path Path) {
+func (c *Connection) measurePath() Path {
 	if socket, isMeasured := c.socket.(measuredSocket); isMeasured && !c.isClosed() {
-		path = socket.MeasurePath()
-		c.probe.isPathLong = path.MinRoundTrip >= longRoundTrip
+		return socket.MeasurePath()
 	}
-	return path
+	return Path{}
 }

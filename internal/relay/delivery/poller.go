@@ -22,9 +22,6 @@ type poller struct {
 	notifier     *readiness.Notifier
 	byDescriptor map[int]*Connection
 	pollAt       time.Time // zero while notifier is armed
-	// ready and events are what the latest poll has reported, and is not handled yet.
-	ready  FIFO[*Connection]
-	events FIFO[readiness.Event]
 }
 
 func (p *poller) addSocket(c *Connection) error {
@@ -69,7 +66,7 @@ func (p *poller) setInterest(c *Connection, interest readiness.Interest) error {
 func (p *poller) forgetSocket(c *Connection) { delete(p.byDescriptor, c.tcp.GetDescriptor()) }
 
 func (p *poller) pollSockets(now time.Time) {
-	if p.pollAt.IsZero() || now.Before(p.pollAt) || !p.ready.IsEmpty() {
+	if p.pollAt.IsZero() || now.Before(p.pollAt) {
 		return
 	}
 	if p.pollAt = (time.Time{}); p.set == nil {
@@ -78,8 +75,10 @@ func (p *poller) pollSockets(now time.Time) {
 	events, hasMore := p.set.Poll()
 	for _, event := range events {
 		if c := p.byDescriptor[event.Descriptor]; c != nil {
-			p.ready.Push(c)
-			p.events.Push(event)
+			c.tcp.HandleEvent(event)
+			c.hasArrival = c.hasArrival || event.IsReadable
+			c.isHungUp = c.isHungUp || event.IsHungUp
+			c.HandleReady()
 		}
 	}
 	switch {
@@ -89,22 +88,6 @@ func (p *poller) pollSockets(now time.Time) {
 		p.pollAt = alarm.Align(now, pollInterval)
 	default:
 		p.notifier.Arm()
-	}
-}
-
-// handleEvents serves a batch of the connections that are ready.
-func (p *poller) handleEvents() {
-	for count := 0; count < maxBatchCount && !p.ready.IsEmpty(); count++ {
-		c, event := p.ready.Pop(), p.events.Pop()
-		prefetchQueue(&p.ready)
-		if c.isClosed() {
-			continue
-		}
-		c.tcp.HandleEvent(event)
-		c.hasArrival = c.hasArrival || event.IsReadable
-		c.isHungUp = c.isHungUp || event.IsHungUp
-		c.continueWrite()
-		c.readInput()
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 	"strconv"
 	"sync/atomic"
 
-	"github.com/vokalo-live/vokalo/internal/httpserver/routing"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -40,7 +39,7 @@ type response struct {
 }
 
 // AddRoutes serves wire.EntriesPath and wire.HealthPath.
-func (s *Server) AddRoutes(mux routing.Registrar) {
+func (s *Server) AddRoutes(mux *http.ServeMux) {
 	mux.HandleFunc("GET "+wire.EntriesPath, s.serveEntries)
 	mux.HandleFunc("GET "+wire.HealthPath, s.serveHealth)
 }

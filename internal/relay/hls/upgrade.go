@@ -1,9 +1,10 @@
 package hls
 
 import (
+	"slices"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/relay/admission"
+	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 // firstHintTimeout after its start, a relay stops waiting for the directory's first hint. It covers an election.
@@ -35,13 +36,19 @@ func (s *Server) mayMissUpgrade(c claim, now instant) bool {
 	return !isSynchronized
 }
 
-// reportWaitingUpgrades tells admission of the sessions that are below their requested variant. It needs Server.mutex.
-func (s *Server) reportWaitingUpgrades(now instant) {
-	var waiting []admission.WaitingUpgrade
+// reportUpgradeStep tells admission up to which time the sessions began that are next in line for an upgrade.
+// It needs Server.mutex.
+func (s *Server) reportUpgradeStep(now instant) {
+	var issueTimes []time.Time
 	for _, current := range s.listSessions() {
-		if deficit := current.entry.Deficit; deficit > 0 && current.isListing(now) {
-			waiting = append(waiting, admission.WaitingUpgrade{StartedAt: current.claim.clusterTime, Rate: deficit})
+		if current.isListing(now) && current.placement.Load().Ceiling < current.claim.requested {
+			issueTimes = append(issueTimes, current.claim.clusterTime)
 		}
 	}
-	s.Admission.SetWaitingUpgrades(waiting)
+	var stepTime time.Time
+	if len(issueTimes) > 0 {
+		slices.SortFunc(issueTimes, time.Time.Compare)
+		stepTime = issueTimes[len(issueTimes)/topology.UpgradeStepCount].Add(time.Millisecond)
+	}
+	s.Admission.SetUpgradeStep(stepTime)
 }

@@ -34,9 +34,7 @@ func serveListing(e *exchange) error {
 	if err != nil {
 		return err
 	}
-	if err := e.identifyPage(broadcasts); err != nil {
-		return err
-	}
+	identifyShows(broadcasts)
 	e.output.setContentType("application/json")
 	return json.NewEncoder(e.output).Encode(Listing{Broadcasts: append([]history.BroadcastInfo{}, broadcasts...)})
 }
@@ -65,7 +63,6 @@ func serveFile(e *exchange) error {
 	if err != nil {
 		return err
 	}
-	e.selectFileSource(show)
 	e.output.setShow(e.showID)
 	files := splitFiles(show)
 	e.output.response.Header().Set(FileCountHeader, strconv.Itoa(len(files)))
@@ -91,7 +88,7 @@ func serveFile(e *exchange) error {
 		return e.serveFileRange(m, ranges)
 	}
 	var buffer []byte
-	err = e.readFileRanges(ranges, func(stored *segment.Segment) (err error) {
+	err = e.archive.readRanges(e.Context(), ranges, true, func(stored *segment.Segment) (err error) {
 		if buffer, err = m.appendSegment(buffer[:0], stored); err == nil {
 			_, err = e.output.Write(buffer)
 		}

@@ -13,7 +13,6 @@ import (
 	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 	"github.com/vokalo-live/vokalo/internal/relay/hls"
 	"github.com/vokalo-live/vokalo/internal/segment"
-	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -130,13 +129,10 @@ func (s *Server) fetchSegment(ctx context.Context, key segmentKey) (*cachedSegme
 			return cached, nil
 		}
 		s.segments.removeValue(key)
-		streamSlots := s.streamSlots[topology.HashString(key.stream)%uint64(len(s.streamSlots))]
-		for _, slots := range [...]chan struct{}{streamSlots, s.shortSlots} {
-			if err := takeSlot(ctx, slots); err != nil {
-				return nil, err
-			}
-			defer func() { <-slots }()
+		if err := takeSlot(ctx, s.shortSlots); err != nil {
+			return nil, err
 		}
+		defer func() { <-s.shortSlots }()
 		stored, err := s.readUpstream(ctx, key)
 		if err != nil {
 			return nil, err
@@ -147,13 +143,6 @@ func (s *Server) fetchSegment(ctx context.Context, key segmentKey) (*cachedSegme
 	})
 }
 
-// holeError is the refusal of a segment that is absent from a stored epoch.
-type holeError struct{ refusal *wire.Refusal }
-
-func (e holeError) Error() string { return e.refusal.Error() }
-
-func (e holeError) Unwrap() error { return e.refusal }
-
 // readUpstream asks the halls for what the parent does not deliver, and for the cause.
 func (s *Server) readUpstream(ctx context.Context, key segmentKey) (*segment.Segment, error) {
 	if stored, err := s.readFromParent(ctx, key); stored != nil || err != nil {
@@ -162,7 +151,7 @@ func (s *Server) readUpstream(ctx context.Context, key segmentKey) (*segment.Seg
 	source := s.newArchive(key.stream)
 	stored, err := source.readSegment(ctx, key.sequence, key.rendition)
 	if err == nil && stored == nil {
-		absence := holeError{newRefusal(wire.CodeNotFound, "segment %v is not stored", key.sequence)}
+		absence := newRefusal(wire.CodeNotFound, "segment %v is not stored", key.sequence)
 		err = cmp.Or[error](source.checkStored(ctx, key.sequence.Epoch()), absence)
 	}
 	return stored, err

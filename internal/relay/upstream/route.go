@@ -69,8 +69,7 @@ type path struct {
 	sentAudience   int
 	isSecondFeed   bool
 	status         wire.Status
-	receivedStatus wire.Status         // ahead of status; belongs to Connection.HandleFrame
-	nextOmitted    []segment.Rendition // see wire.StreamOmitted; only HandleFrame uses it
+	receivedStatus wire.Status // ahead of status; belongs to Connection.HandleFrame
 	requests       [segment.MaxRenditions]sentRequest
 	reservations   pathReservations
 }

@@ -26,8 +26,7 @@ func (r *Relay) HasSession(target string) bool {
 }
 
 // hasSession reports whether target has a valid ticket of an admitted client: in its ticket parameter, or in the path
-// of an HLS resource. A relay without the ticket key takes any ticket for valid: it serves nobody, and an admitted
-// client must get its refusal at once, not after a redirect to the entry port and another handshake.
+// of an HLS resource.
 func hasSession(keys *auth.Keys, target string, now time.Time) bool {
 	path, rawQuery, _ := strings.Cut(target, "?")
 	path, isStream := strings.CutPrefix(path, "/v1/streams/")
@@ -37,12 +36,9 @@ func hasSession(keys *auth.Keys, target string, now time.Time) bool {
 		query, _ := url.ParseQuery(rawQuery) // the handler refuses a malformed one
 		encoded = query.Get("ticket")
 	}
-	switch {
-	case !isStream || encoded == "":
+	if !isStream || encoded == "" {
 		return false
-	case !keys.HasTicketKey():
-		return true
-	case resourcePath == "ingest":
+	} else if resourcePath == "ingest" {
 		return forwarding.IsResumeTicket(keys, encoded, stream, now)
 	}
 	ticket, err := keys.VerifyVouchedTicket(encoded, voucher, stream, now)

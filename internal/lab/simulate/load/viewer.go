@@ -1,6 +1,7 @@
 package load
 
 import (
+	"container/heap"
 	"crypto/tls"
 	"time"
 
@@ -27,10 +28,8 @@ const (
 type viewer struct {
 	loop    *loop
 	planned *demand.Viewer
-	// index is the position in loop.viewers.
-	index int
-	// timerSlot is the number of its slot in loop.timers, or noSlot.
-	timerSlot int64
+	// timerIndex is the position in loop.timers, or -1 after the departure.
+	timerIndex int
 	// startAt is the start of the next session, while player is nil.
 	startAt time.Duration
 	faults  activeFaults
@@ -53,11 +52,11 @@ type viewer struct {
 }
 
 // handleReady serves one of the viewer's sockets.
-func (v *viewer) handleReady(ready *socket, isHungUp bool) {
+func (v *viewer) handleReady(ready *socket) {
 	// Whatever arrives after the departure is not for this viewer.
 	if now := v.loop.getNow(); now < v.departure {
 		v.now = now
-		ready.handleReady(now, isHungUp)
+		ready.handleReady(now)
 		v.finishEvent(now)
 	}
 }
@@ -74,7 +73,7 @@ func (v *viewer) handleTimer(pollAt time.Duration) {
 		v.startAt = v.departure
 	}
 	if v.player == nil && v.planned.Departure <= now {
-		v.loop.removeViewer(v)
+		heap.Remove(&v.loop.timers, v.timerIndex)
 		return
 	}
 	if v.player == nil && v.startAt <= pollAt {
@@ -82,7 +81,7 @@ func (v *viewer) handleTimer(pollAt time.Duration) {
 	} else if v.player != nil {
 		v.advanceSession(pollAt, now)
 	}
-	v.loop.timers.setTimer(v, v.getDeadline())
+	v.setTimer(max(v.getDeadline(), pollAt+1))
 }
 
 func (v *viewer) advanceSession(pollAt, now time.Duration) {
@@ -110,7 +109,14 @@ func (v *viewer) finishEvent(now time.Duration) {
 		v.endSession(now, false)
 		v.startAt = now + rejoinDelay
 	}
-	v.loop.timers.setTimer(v, v.getDeadline())
+	if deadline := v.getDeadline(); deadline < v.loop.timers[v.timerIndex].at {
+		v.setTimer(deadline)
+	}
+}
+
+func (v *viewer) setTimer(at time.Duration) {
+	v.loop.timers[v.timerIndex].at = at
+	heap.Fix(&v.loop.timers, v.timerIndex)
 }
 
 func (v *viewer) getDeadline() time.Duration {
@@ -166,7 +172,6 @@ func (v *viewer) startSession(now time.Duration) {
 		config.RetryInterval = scenario.Seconds(w.scenario.Viewers.IgnoreHint.RetryS)
 	}
 	v.agent = &useragent.Agent{Environment: v, UsesTLS: v.tlsConfig != nil, OffersHTTP2: w.scenario.UsesHTTP2()}
-	v.agent.HeadCache = &v.loop.headCache
 	v.agent.Adaptation = v.recording.NewAdaptation(session)
 	if session.Player.IsHLS() {
 		hlsConfig, err := recording.NewHLSConfig(config, session.Player, &v.loop.playlistDecoder)

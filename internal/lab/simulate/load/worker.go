@@ -21,6 +21,9 @@ import (
 	"github.com/vokalo-live/vokalo/internal/platform/readiness"
 )
 
+// minRecordedDelay keeps the ordinary polling delay off the recorder's lock.
+const minRecordedDelay = 2 * pollInterval
+
 // worker runs one process's share of the clients.
 type worker struct {
 	config   Config
@@ -97,7 +100,7 @@ func newWorker(setup setup, output io.Writer) (*worker, error) {
 	w.plan = demand.NewHostPlan(w.scenario, w.localIndex, w.localCount, func(edge int) bool { return config.EdgeHosts[edge] == config.HostIndex })
 	w.plannedAudiences = samplePlannedAudiences(w.scenario)
 	poller, pollerErr := readiness.NewSet(maxEventCount)
-	ticker, tickerErr := newTicker(len(w.listOwnBroadcasters()) > 0)
+	ticker, tickerErr := newTicker()
 	if err := errors.Join(pollerErr, tickerErr); err != nil {
 		return nil, fmt.Errorf("create the event loop: %w", err)
 	}
@@ -154,11 +157,9 @@ func (w *worker) sendReply(message reply) {
 
 func (w *worker) runClients(ctx context.Context) {
 	w.group.Go(func() { w.viewerLoop.run(ctx) })
+	w.group.Go(func() { w.startBroadcasters(ctx) })
 	w.group.Go(func() { w.runFaults(ctx) })
-	if owned := w.listOwnBroadcasters(); len(owned) > 0 {
-		w.group.Go(func() { w.startBroadcasters(ctx, owned) })
-		w.group.Go(func() { w.reportOnAir(ctx) })
-	}
+	w.group.Go(func() { w.reportOnAir(ctx) })
 	w.group.Wait()
 }
 
@@ -206,11 +207,12 @@ func (w *worker) getStatus(channel string) *Status {
 }
 
 // visitViewers calls visit, on the loop's goroutine, for each viewer with a session.
+// visit must not change the viewer's timer.
 func (w *worker) visitViewers(visit func(*viewer)) {
 	w.viewerLoop.call(func() {
-		for _, v := range w.viewerLoop.viewers {
-			if v.player != nil {
-				visit(v)
+		for _, entry := range w.viewerLoop.timers {
+			if entry.viewer.player != nil {
+				visit(entry.viewer)
 			}
 		}
 	})
@@ -236,8 +238,7 @@ func (w *worker) waitUntil(ctx context.Context, instant time.Duration) bool {
 // recordDelay records that work which was due at one instant was done at another.
 // Nothing is judged after the scenario's end, so that part does not count.
 func (w *worker) recordDelay(due, done time.Duration) {
-	minDelay := 2 * w.config.getPollInterval() // keeps the ordinary polling delay off the recorder's lock
-	if done = min(done, w.scenario.Duration()); done-due >= minDelay {
+	if done = min(done, w.scenario.Duration()); done-due >= minRecordedDelay {
 		w.recorder.RecordStall(due, done-due)
 	}
 }

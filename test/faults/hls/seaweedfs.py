@@ -1,1 +1,0 @@
-../seaweedfs.py
