@@ -1,12 +1,13 @@
 .DEFAULT_GOAL := help
-.PHONY: test-short test-faults lint-scripts test-upgrade test-saturation audit help build release test-restart test-growth test test-race test-operations test-alerts test-audit fuzz lint test-video chaos simulate-seeds test-mutations bench-edge bench-browser bench-hls bench-clips bench-cdn bench-latency bench-ingest bench-ladder bench-origin bench-storm bench-fleet
+.PHONY: build-audit test-scenarios test-short test-faults lint-scripts test-upgrade test-saturation audit help build release test-restart test-growth test test-race test-operations test-alerts test-audit fuzz lint test-video chaos simulate-seeds test-mutations bench-edge bench-browser bench-hls bench-clips bench-cdn bench-latency bench-ingest bench-uplink bench-ladder bench-origin bench-archive bench-storm bench-fleet
+.PHONY: example bench-feed
 
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null)
 SEED ?= $(shell date +%s)
 COUNT ?= 1
 FUZZ_TIME ?= 20000x
 UNIT_PACKAGES = ./client/... ./cmd/... ./internal/...
-VIDEO_PACKAGES ?= ./test/video/... ./test/dashboard/... ./test/cdn/...
+VIDEO_PACKAGES ?= ./test/video/... ./test/dashboard/... ./test/cdn/... ./test/app/...
 # These simulate whole seeds, each in one goroutine, and take minutes under the race detector.
 SEED_TESTS = ^Test(SeedRepeatsExactly|SeedRunsEveryKindOfClient|KnownIssues|CrowdsDoNotOverbookTheParents)$$
 
@@ -15,6 +16,9 @@ help: ## List the targets
 
 build: ## Build bin/vokalo
 	CGO_ENABLED=0 go build -ldflags "-X main.releaseVersion=$(VERSION)" -o bin/vokalo ./cmd/vokalo
+
+example: build ## Run the shopping app of examples/shop on a local cluster; needs Node.js
+	bin/vokalo up --clips 3 --webhook http://127.0.0.1:$${PORT:-8080}/hooks/vokalo -- node examples/shop/server.mjs
 
 release: ## Build static binaries and checksums in dist/
 	deploy/release.sh dist
@@ -42,6 +46,13 @@ test-alerts: ## Test every alert rule; needs promtool
 test-audit: ## Check the promises from outside under overlapping faults, with a fixed seed
 	go test -count 1 ./test/audit -seed 1
 
+build-audit: ## Build bin/audit.test, the independent checker
+	go test -c -o bin/audit.test ./test/audit
+
+test-scenarios: build build-audit ## Run the checker's scenarios side by side; needs root, nft, tc and ffmpeg
+	go run ./test/internal/ffmpeg/install
+	.ci/steps.py scenario-
+
 fuzz: ## Run each fuzz target for FUZZ_TIME, a count such as 20000x or a duration
 	.ci/fuzz $(FUZZ_TIME)
 
@@ -51,20 +62,22 @@ audit: ## Check the promises from outside with SEED: overlapping faults on a -ra
 	go test ./test/audit -count 1 -v -timeout 20m -seed $(SEED) -timeliness -tls -faults standing
 
 lint: ## Run gofmt, go vet and staticcheck on all Go code
-	@unformatted=$$(gofmt -l bench client cmd internal test web/*/*.go); test -z "$$unformatted" || { echo "gofmt: $$unformatted"; exit 1; }
+	@unformatted=$$(gofmt -l bench client cmd examples internal test web/*/*.go); test -z "$$unformatted" || { echo "gofmt: $$unformatted"; exit 1; }
 	go vet -tags video,slow ./...
 	go tool staticcheck -tags video,slow ./...
 	go vet -tags vokalo_no_admission ./...
 	go tool staticcheck -tags vokalo_no_admission ./...
 	GOOS=darwin go vet ./...
-	staticcheck=$$(go tool -n staticcheck) && cd test/faults/history/audit && go vet ./... && $$staticcheck ./...
+	staticcheck=$$(go tool -n staticcheck) && cd examples/moderator && go vet ./... && $$staticcheck ./...
 
 lint-scripts: ## Lint the fault cases and other scripts; needs ruff, shellcheck, luacheck, and `npm ci` in web/
-	shellcheck .ci/* deploy/*.sh
+	shellcheck $(filter-out %.py,$(wildcard .ci/*)) deploy/*.sh bench/hosts/*.sh
 	luacheck --quiet test/video/obs.lua
-	ruff check --no-cache test/faults
+	ruff check --no-cache test/faults .ci
 	ruff format --no-cache --check test/faults
+	ruff format --no-cache --check --line-length 120 .ci
 	cd test/faults/player && ../../../web/node_modules/.bin/eslint .
+	cd examples && ../web/node_modules/.bin/eslint . && ../web/node_modules/.bin/tsc
 
 test-video: ## Test real encoders, players and the dashboard; needs ffmpeg, OBS, Xvfb, GStreamer, Chromium and npm
 	.ci/repeat-failures go test -v -count 1 -p 1 -parallel 8 -timeout 40m -tags video $(ARGS) $(VIDEO_PACKAGES)
@@ -101,11 +114,20 @@ bench-ingest: build ## Measure sellers per relay core, by each protocol, beside 
 bench-ladder: ## Measure reach with and without transcoding, and the delay that it adds to the source; needs ffmpeg
 	go test -v -count $(COUNT) -timeout 30m -tags video,slow -run 'TestLadder(Reach|SourceDelay|ForASlowViewer)' ./test/video
 
-bench-fleet: ## Check the directory's limits with 1,600 relays and 100,000 sellers; needs 16 idle cores
+bench-uplink: ## Measure the freezes of a WHIP and an SRT seller at 100 ms and 2% loss; needs six idle cores
+	go test -v -count $(COUNT) -timeout 30m -tags video,slow -run TestLossyUplink ./test/video $(ARGS)
+
+bench-fleet: ## Check the directory's limits with 1,600 relays and 100,000 sellers; needs 24 idle cores
 	go test ./internal/directory -run '^$$' -bench Fleet -benchtime 1x -timeout 20m $(ARGS)
+
+bench-feed: build ## Measure the pictures of 200 video streams and the list of 4,000 shows; needs ffmpeg and eight idle cores
+	go run ./bench/feed $(ARGS)
 
 bench-origin: ## Measure acknowledged ingest beside the raw disk
 	go run ./bench/origin
+
+bench-archive: ## Archive 1.5 times a shard's admitted ingest, and compare ack latency; needs weed, and 16 GB of memory for it
+	go run ./bench/origin -parts archive $(ARGS)
 
 bench-edge: build ## Measure viewers per core beside nginx; ARGS selects other measurements
 	go run ./bench/edge $(ARGS)

@@ -42,7 +42,7 @@ relay:
   region: west
   # a or b: the hall in which a central relay stands. Default: unknown.
   #hall: ""
-  # Rack or host whose relays can fail together. Default: none.
+  # Rack or host whose relays can fail together. Default: the host of advertise, unless that is loopback.
   #rack: ""
   # Outbound rate of the link that all central relays share; give each the same. Default: estimated.
   #site_mbps: 0
@@ -74,9 +74,9 @@ relay:
   #whip_hosts: [203.0.113.7]
   # How long viewers wait for a stock encoder that has stopped cleanly, before its broadcast ends. Up to 25s. Default: 10s.
   #stop_window: 10s
-  # Adds lower renditions to hot and announced streams that have one; see docs/transcoding.md. Default: off.
+  # Adds lower renditions to hot and announced streams that have one, and makes thumbnails; see docs/transcoding.md. Default: off.
   #ffmpeg: /usr/bin/ffmpeg
-  # The most cores for all transcoding. Default: half of the relay's.
+  # The most cores for all transcoding and thumbnails. Default: half of the relay's.
   #transcode_cores: 4
   # When this relay starts, it does `vokalo policy set --playback token` for the whole cluster. false changes nothing.
   #require_playback_token: true
@@ -92,6 +92,15 @@ origin:
   shard: 0
   # Delete older segments. Use one value in both halls. Default: delete nothing.
   #retention: 30d
+  # Move recordings to S3-compatible storage; see docs/archive.md. Use the same values in both halls. Default: off.
+  #archive:
+  #  bucket: vokalo-recordings
+  #  endpoint: https://s3.eu-west-1.amazonaws.com
+  #  region: eu-west-1
+  #  access_key_id: replace-with-the-key-id
+  #  secret_access_key: replace-with-the-secret
+  #  # How long a segment also stays on the hall's disk. Default: 1h, or half of a shorter retention.
+  #  local_retention: 1h
 
 directory:
   # Origins per hall when the cluster is created. `vokalo shard grow` adds more.

@@ -9,6 +9,7 @@ changes, compared them with 0001eadc. It read them and ran no test, except where
 | --- | --- | --- |
 | `TestTracksAreInSyncAfterAnyFaultOfAClock` | A pause of only the video clock, under 2.2 s | The product has [lost that behaviour](skew-evidence.md). It is a known issue with an expected failure, which covers 0.7 s. Nothing tests 2.0 to 2.2 s |
 | The seeds' [expected failures](gate.md#seeds) | Up to 20 misses in each of 4 seeds of 200 | At first only a viewer's first miss was dated, and its relay was ignored, so misses of other causes passed. 21241c80 checks both. A viewer that was shed from the slow relay and misses at its next one still passes, as does a native one under the signature for HLS |
+| The seeds' signature of an encoder's rejoin | An HLS player's miss of an epoch's first segment during a drain | A known issue. At first it excused native viewers too |
 | `.ci/run` | New fuzz inputs | Deliberate. `make test` replays the corpora |
 | `test/faults/run.py` | Nothing, but two cases share their cores | Its markers read only a case's own script, and missed four cases that start a browser through `player_harness.py`. Fixed in 21241c80 |
 | `TestUpgrade` | A roll from 5e76e0c or 547cd82 under load | Those rolls are no longer promised. The roll from 0001eadc has every check, and fault cases still start both older releases |
@@ -39,9 +40,27 @@ changes, compared them with 0001eadc. It read them and ran no test, except where
 | First numbers and leading gaps | The tests of `internal/timeline`, and `TestLeadingGapsHaveEveryDiscontinuityAndShiftNoTimestamp` |
 | Gathering, and a relay's pause | Renamed |
 
+Eleven more names and eight fault cases went later.
+
+| Tests | Now |
+| --- | --- |
+| Seven of the second checker's rules | `corruption*_test.go` of the [one checker](one-checker.md) corrupts a history for each check |
+| `TestExpiredTokenDoesNotReopenAShowWhileItsHallsAreDown` | An expected failure whose bug is fixed. `TestEndFencesTheGrantOfAnExpiredToken` has its promise |
+| `TestUpgradeTimeAdvancesByAStepThatFits` | Gone with the step. `TestUpgradeTimeAdvancesByTheShareThatFits` has six cases for two |
+| Filler after a long segment; pruned deletions after a rollback | Renamed |
+| Eight cases of clusters mixed with 547cd82 | Gone with that mechanism |
+
 ## Mutations
 
 The `inventory` mutation's source string occurred twice, at 0001eadc too, so that subtest could not build its mutant. It is repaired. Each of the 22 edits now matches
-once and compiles. Whether the seeds still detect them was not run.
+once and compiles.
+
+When they were run, the seeds detected 17 of 19 mutations. `budget` and `priority` had each gained a second defence, so undoing one changed nothing. They now undo both, and are detected.
 
 A second model also read the later change to `backfill-under-faults.py`. It only requires a larger backlog before the restore, and allows six cuts to get one; no check changed.
+
+## A connection to a killed process is no client of its successor
+
+In seed 147 a draining edge lost power, restarted 4.4 s later, sealed empty and was removed. A viewer in the background was still reading its buffer from the first process, and noticed the loss 0.13 s after the removal.
+The judge counted `drain_incomplete`, although no relay can know of that connection. It now skips an interval only if it ended with a lost connection, every connection in it began before the kill, and the node had restarted.
+HLS dependencies always count. `TestRemovalAfterARestartCountsOnlyTheNewProcess` has the case and two controls.

@@ -69,6 +69,18 @@ The delay line was not what voided these runs. On 32 idle EPYC cores, after 12 G
 and the generator's longest stall was 0.04 s. The machine was 80% idle: the delay line took 3.5 cores, the clients 1.3 and the edges 1.6. Touching that memory took 45 s, so a fresh machine's page faults
 are the likely cause of some earlier stalls. Two runs side by side on such a machine, without that step and with its host busy, had stalls of 4 s and 6 to 7% of late packets.
 
-The run carries 55 GB, as the void ones did, and that was all that the relays sent. 5 Gbit/s is still untested.
+The run carries 55 GB, as the void ones did, and that was all that the relays sent.
 [Restarting BBR](phone-paths.md#bbrs-estimate) cut the frames from 25 to 18 million and the delay line's CPU by a fifth. A new profile was as flat as the first, with an eighth of the time in the delay line's own code,
 so neither it nor the load generator was changed.
+
+## 5 Gbit/s
+
+`phone-crowd`'s paths with 3,800 viewers, 12 edges of 800 Mbit/s and no faults, for 40 s. The delay line carried 23.4 GB, about 5.6 Gbit/s once all had joined.
+
+| Machine | Late | Cores of the delay line | Of the edges | Of the clients | Verdict |
+| --- | --- | --- | --- | --- | --- |
+| 32 idle cores, seed 3 | 0.20% | 4.3 | 2.9 | 1.5 | Pass |
+| The same, seed 5 | 0.16% | 4.4 | 3.1 | 1.6 | 9 missed segments |
+| 12 cores of a busy machine, with 6 queues | 53% | 3.7, and 1.8 waiting | 3.0 | 2.0 | Void |
+
+Three quarters of its time is the write to the device, with the receiver's TCP inside, and 5% its own code. It was not changed.

@@ -192,10 +192,134 @@ The laboratory took 93 cores for clients and 108 for batching packets. The edges
 | Misses are at edges on starved hosts | Of 4.4 million segments that were not on time, excused ones included, 99% were at edges, 46% while the edge's host was under 10% idle, and 31% on three hosts. One edge at penalty level 6 still failed 2,200 segments a second, 20 s later | The first run's slow evacuation, now with a full fleet and no cloud relay to move to. 31% were at relays on quiet hosts and were not traced; the viewers' own hosts may be the cause |
 | Sessions are lowered and dropped | In the eight examples read, the viewer had lost its connection to an edge, and was lowered or queued when it resumed | Not traced further. The failover reserve was probably used up |
 
-## What stands in the way
+## What stood in the way after the third run
 
 All three runs were void, so the target has not been shown on hosts as they come.
 
 1. The directory must keep a leader while more sellers ask for grants than it can serve. That should be reproducible on one machine, with a seller surge and a leader that is short of CPU.
 2. The fix of the loop still needs a run in which the cloud relays boot.
 3. One host that loses 60% of its CPU for 100 s has about enough viewers to void a run alone. Viewers on hosts of their own would avoid that, and cost more hosts.
+
+## Question of the fourth run
+
+Since the third run, the directory [keeps its leader under a backlog](directory-overload.md), the laboratory needs less CPU and no longer ranks its clients above the edges ([starved hosts](starved-hosts.md)),
+and each host writes to its memory before the start. On a new host that took 5.6 s for 8 GB, with 14 s of steal time, and 1.5 s when repeated; the earlier runs paid it in the surge.
+
+1. Is a run of `full-scale.yaml` valid on hosts that are not selected, and what causes each miss that is left?
+2. Are 98% admitted within 55 s of the opening, and at their rendition within 85 s?
+
+The rehearsal is `full-scale-tenth.yaml` on 13 hosts. It needs about 26 cores in its surge, and answers the second question for its own size.
+
+### Rehearsal
+
+Seed 2861 was valid, with nothing excused, although 3 of the 10 edge hosts lost a quarter of their CPU for 10 s. **It failed through my layout:** both halls and the directory shared one host, which the hypervisor
+held at 3.4 of its 8 cores throughout. Segments left the site up to 4 s late, 1.52 million were missed, and repair never caught up under load. My script's timeout then ended the read-back, so storage was not judged. It cost 17 core-hours.
+
+98% were admitted 51 s after the opening and first had their rendition after 78 s. A cloud relay was 90% reserved 4.4 s after its boot at the median, and the cloud cost 2,856 of 3,000 node-seconds.
+An edge host needed 2.0 cores, where the earlier runs' needed 3.2 to 4.0.
+
+So a host is safe below about 3 cores. The full run keeps 100 hosts for edges and viewers, and spreads the site: 5 for the directory, 12 for origins, 16 for central relays and 8 for sellers. No host is selected.
+
+## Fourth run, on d791e8d8
+
+**Seed 5926 met every limit of the file, but was void and would have failed.** Stalls excused 0.0206 of the viewer-seconds, 83% of them on two hosts, and with them 4.13 million misses and 87,055 drops.
+Beyond those, 13,738 segments were missed against 395 million on time, 884 sessions were lowered and 18 dropped. No acknowledged segment was lost, and none was out of order. It cost 187 core-hours.
+
+A load worker on one of those two hosts ran out of descriptors, so that host wrote no record of its nodes and `vokalo verify` refuses the run. The figures come from a copy with an empty record in its place, which omits one cloud relay.
+
+Goodput was 0.981 and 0.964, reach 0.964, the acknowledged share 0.995 and the join answer's p99 0.87 s. 2.19 million viewers and 39,958 sellers were on at once. The cloud cost 24,167 node-seconds of 30,000.
+The leader changed once, at its pause. 31 edge hosts lost a quarter of their CPU for 10 s.
+
+| Until | Seconds | Limit | How the limit is counted |
+| --- | --- | --- | --- |
+| 98% are admitted, from the opening | 47 | 42 | As in the first run |
+| 98% have their rendition | 84 | 67 | The same |
+| The last cloud relay is returned, from the start of the fall | 37 | 11 | The same |
+
+| Phase | Machines | Half | 90% | Last | Why the last were last |
+| --- | --- | --- | --- | --- | --- |
+| An edge is 90% reserved, s after the opening | 594 | 13.0 | 14.0 | 19.0 | A host with 20% of steal time |
+| A cloud relay that later booted is ordered | 127 | 3.6 | 4.2 | 14.6 | The end of the ramp |
+| It has booted | 127 | 58.6 | 81.6 | 82.2 | A boot of 78 s |
+| It is 90% reserved, s after its boot | 125 | 4.4 | 9.8 | 13.3 | A host with 39% of steal time |
+| It is returned, s after the fall began | 123 | 31.6 | 36.2 | 37.6 | The policy's wait |
+
+A segment arrives after 0.41 s at the median, and 1.20 s at p99. A join is answered in 0.08 s and 0.87 s, and the wait including the queue is 27.4 s at p99.
+
+| Hosts, from 70 to 210 s | Computing | Kernel | Waiting for disk | Stolen | Idle | A quarter stolen for 10 s | Cores of the nodes; cores' worth waiting to run |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 99 with edges, cloud relays and viewers | 9% | 28% | 0% | 10% | 53% | 31 hosts | 109; 90 |
+| 16 with central relays | 10% | 24% | 0% | 7% | 60% | 3 | 19; 9 |
+| 12 with origins (disks 13% busy) | 9% | 13% | 0.7% | 16% | 60% | 5 | 14; 13 |
+| 5 with the directory | 3% | 3% | 0% | 2% | 92% | 1 | 1.4; 0.1 |
+
+The laboratory took 45 cores for clients and 78 for batching packets. The edges took 88.
+
+### Causes
+
+| Finding | Evidence | State |
+| --- | --- | --- |
+| **Two hosts never recovered** | They opened 1.3 and 2.2 million connections, where 90,000 is usual, and had seconds without one segment on time until the fall. One stayed so with only 11% of steal time. All eight workers were always runnable, and one poll took up to 7.9 s | A worker ran all due timeouts before it read again, so each new connection timed out unread. It now reads after 20 ms of timers, and the rest count as a stall |
+| One of them had 39,000 viewers, where 21,000 is usual | Its region has twice the sale's weight | The layout now gives such a host fewer edges |
+| Relays filled on a host that was known to be full | The other host had half of its CPU stolen and a tenth idle from 76 s, and its edges filled until 83 s. After their penalty they and two new cloud relays filled again, at 115 to 127 s | The shared limit of a host applied only once relays used a third of all cores, which they could not get. Steal time now counts towards that third |
+| The misses that count are at relays on starved hosts | Two thirds were at six hosts, mostly of viewers from other hosts, in the seconds in which a host filled | Open. A full link leaves 1.7 s from the first late write to the deadline |
+| Lowered sessions | They began at 130 s, when both hosts failed together | Two hosts are twice the failover reserve |
+
+## Question of the fifth run
+
+Does a starved host recover, and is the run then valid? Without the two hosts, the fourth run would have excused 0.0036.
+The rehearsal has 16 hosts. It restricts one host to one core for 10 s with the old and the new build, and runs `flash-sale` and `announced-sale`, which have the tightest limits on node-seconds.
+
+The [new build recovered](starved-hosts.md#a-load-worker-that-could-not-recover) in both of its runs. `flash-sale` passed with 3,078 of 3,260 node-seconds, 98% admitted after 44 s and at their rendition after 74 s.
+`announced-sale` passed with 3,317 of 3,570, and nobody queued. That cost 21 core-hours. The full run has a new seed, and 124 hosts for edges and viewers in place of 100.
+
+## Fifth run, on f57925c3
+
+**Seed 3384 met every limit of the file, but was void and would have failed.** Stalls excused 0.0180 of the viewer-seconds, and with them 1.72 million misses and 15,238 drops.
+Beyond those, 70,054 segments were missed against 393 million on time, 1,401 sessions were lowered and 160 dropped. No acknowledged segment was lost, and none was out of order. It cost 207 core-hours.
+
+The hosts were the worst so far: 89 of the 124 with edges lost a quarter of their CPU for 10 s, and 38 lost half for 5 s. So the run does not show whether the fixes reduced the misses.
+Goodput was 0.927 and 0.973, reach 0.952, the acknowledged share 0.994 and the join answer's p99 0.82 s. 2.18 million viewers and 39,957 sellers were on at once. The cloud cost 29,361 node-seconds of 30,000. The leader changed once.
+
+| Until | Seconds | Limit | How the limit is counted |
+| --- | --- | --- | --- |
+| 98% are admitted, from the opening | 55 | 42 | As in the first run |
+| 98% have their rendition | 122 | 67 | The same |
+| The last cloud relay is returned, from the start of the fall | 38 | 11 | The same |
+
+| Phase | Machines | Half | 90% | Last | Why the last were last |
+| --- | --- | --- | --- | --- | --- |
+| An edge is 90% reserved, s after the opening | 600 | 11.0 | 13.0 | 17.0 | A host with 41% of steal time |
+| A cloud relay that later booted is ordered | 184 | 3.7 | 4.3 | 47.2 | A later order, when the edges' limits began to fall |
+| It has booted | 184 | 68.7 | 93.2 | 94.3 | A boot of 90 s |
+| It is 90% reserved, s after its boot | 175 | 4.3 | 20.3 | 70.3 | Not traced |
+| It is returned, s after the fall began | 145 | 31.7 | 36.7 | 38.2 | The policy's wait |
+
+A segment arrives after 0.38 s at the median, and 1.13 s at p99. A join is answered in 0.08 s and 0.82 s, and the wait including the queue is 35.7 s at p99.
+
+| Hosts, from 70 to 210 s | Computing | Kernel | Waiting for disk | Stolen | Idle | A quarter stolen for 10 s | Cores of the nodes; cores' worth waiting to run |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 124 with edges, cloud relays and viewers | 8% | 26% | 0% | 20% | 47% | 89 hosts | 122; 138 |
+| 16 with central relays | 11% | 27% | 0% | 14% | 49% | 11 | 22; 18 |
+| 12 with origins (disks 10% busy) | 10% | 13% | 0.6% | 11% | 65% | 5 | 13; 7 |
+| 5 with the directory, of 4 cores | 6% | 8% | 0.1% | 7% | 79% | 1 | 1.5; 0.8 |
+
+The laboratory took 53 cores for clients and 93 for batching packets. The edges took 96.
+
+### Causes
+
+| Finding | Evidence | State |
+| --- | --- | --- |
+| Starved hosts now recover | The two with the most late segments were two thirds idle within 16 s of the end of their steal time. No host opened more than 555,000 connections, against 2.2 million in the fourth run | Fixed |
+| **A host that is left about 3 cores stays saturated while that lasts** | Its edges had shed half to two thirds of their viewers 6 s after their limits began to fall, but still took 1.1 cores. Its clients took 1.0 to 1.6 cores where 0.3 is usual, and batching 0.7 to 1.3 where 0.3 is. The directory had no heartbeat from its edges for over 30 s | Open. Evacuation cannot free such a host, since its own viewers stay and reconnect |
+| The excused time is spread widely | 35 hosts had some. The worst two have 30%, and the worst six 60%; without those six the run would still be void, at 0.0073 | Open. More hosts did not help: steal time doubled between the two runs |
+| Edges return to a host that starves again | Two edges of one host took 3,500 viewers by 192 s, after 30 s with little steal time. At 195 s the steal time was back | Open. Nothing in the guest announces it |
+| The renditions came late | At 168 s the edges' limits were 10% below the fourth run's, so the last boots were needed. From then on the limits sufficed, but 7% of them were free, against 3% | Open. Why the last upgrades took 25 s more is not traced |
+
+## What stands in the way
+
+All five runs were void, so the target has not been shown on hosts as they come. The directory, the autoscaler and the storage held in the last two.
+
+1. Viewers share hosts with edges, so a starved host voids the run and hides what its edges would do alone. Viewers on hosts of their own are untried at full size. They would send every packet through the batcher, which already takes as much CPU as the edges.
+2. Edges whose host loses over half of its CPU at once miss segments before they have evacuated. `scenarios/starved-host.yaml` reproduces that on one machine.
+3. A further full-size run should wait until a tenth-size run stays valid with one host in ten restricted to 3 cores or fewer.

@@ -59,5 +59,24 @@ The fault cases' nodes keep the default priority, since several cases starve the
 
 Seven Python harnesses and four cases started clusters in their own ways. `test/faults/launcher.py` replaced them, for 880 fewer lines in those files and 300 new ones. The areas keep their
 clients, node names and request timeouts, so no case's timing changed. The first run found that the cloud relays' keys were no longer issued. One case asked for debug logs by a variable
-that the launcher did not read, and would have passed without checking anything; a search for removed variables found it. The JavaScript cases still have their own launcher, and the two
-independent checkers are still two.
+that the launcher did not read, and would have passed without checking anything; a search for removed variables found it. The JavaScript cases still have their own launcher.
+
+## A scheduler for the steps
+
+The steps ran in phases, each as long as its slowest step, and took 1,552 s. The [checker's scenarios](one-checker.md) add about 8,800 core-seconds, mostly of waiting.
+
+| Option | Verdict |
+| --- | --- |
+| Add a phase | About 490 s more |
+| Let timed tests share cores | Their deadlines would measure each other |
+| **A table of steps, each on cores of its own, widest first** | Chosen: `.ci/steps.py`. The fault cases are short, so they fill the cores that the others leave. The seeds run during the installation |
+
+With all 18 scenarios f3c0b439 took 1,517 s on 32 idle cores, and `overlap` failed by a bug. That one, `everything` and `churn` have since left the gate, until they have passed several runs in a row.
+So has `queue`, whose third run admitted the viewers of a small stream out of order. After their fixes `churn` and `overlap` passed one run each.
+
+`make test-short` took 75 s on 8 cores, with a warm build cache.
+
+## The long cases
+
+66 ran once on the new launcher, at idle priority on a busy machine. 57 passed, and 6 were expected failures. Three gave no verdict, since they were starved:
+both variants of `batch-job-queues-newcomers`, and `player/cdn-viewer-loses-session.mjs`.

@@ -27,6 +27,35 @@ Outside the mutex, the largest cost is decoding the heartbeats' JSON, at a sixth
 At the whole size, with all of these and the bound below, the mutex is still held 36 to 46% of the time; [Performance](../docs/performance.md) has the run. It was not profiled. At half the size
 the largest parts left were the sums, the samples of load for each heartbeat, and the encoding of deltas. The first attempts at the whole size ended without a result: one ran out of file descriptors in the benchmark's proxies, and one timed out.
 
+## The whole size
+
+A profile of the steady state at 0.4 of the size showed that the guesses above were half right. Deltas cost nothing, and the largest part under the mutex was not on the list.
+
+| CPU seconds in 20 s | Before | After | Change |
+| --- | --- | --- | --- |
+| Decoding and sorting heartbeats | 6.6 | 1.7 | Streams that are simply on air are packed in binary. A report with any other field stays in JSON, so a new field cannot be lost |
+| `PlanShows`, mostly outside the mutex | 1.9 | 0.3 | It built a map of all streams twice a second. It now compares each origin's report with its previous one |
+| Finding hot streams | 0.75 | under 0.1 | It looked up every stream with 10 viewers, five times a second. The sums keep a set of those near the threshold |
+| Looking for a slot to rebalance | 0.47 | under 0.1 | No search for a successor unless the holder is above its share |
+| Summing reports | 0.7 | 0.9 | None yet; see below |
+
+"After" is from the surge of a later run, on a machine with a load average of 50 to 150. Three more changes were not measured by themselves:
+
+- A snapshot held up Raft while all streams were encoded. It is now encoded in the background from copies of four maps and lists, and compressed.
+- Each open of a range scanned all nodes under the mutex. The benchmark's sellers had not asked for ranges, as real ones do; now they do.
+- Three fifths of the sums' time was the first touch of each total. A batch now reads them all first, so that the cache misses overlap. A sample of loads reads one cache line for each relay.
+
+| The whole size: surge, steady, new leader | Mutex held | Open p99 | Result |
+| --- | --- | --- | --- |
+| Before, one run | 40, 36, 46% | 0.45, 0.07, 0.08 s | Fails |
+| Without the last change, on 16 cores of a busy machine, of which the replicas had six | 35, 30, 33% | 0.49, 0.24, 0.39 s | Fails |
+| All changes, on 24 cores of an idle machine, worst of three | 18, 15, 21% | 0.06, 0.04, 0.05 s | Passes |
+
+The rows differ in their machines, and the last also in [the benchmark's proxies](directory-overload.md#faults-of-the-benchmark), so they do not say how much of the gain is the code's.
+On the busy machine a signature took over twice its usual time. What is left under the mutex is mostly the sums, and outside it HTTP/2 and the tokens' signatures.
+
+A second reading of the incremental scans found no wrong answer. It found one leak: a stream that was forgotten during a scan for a new limit could stay in a set.
+
 ## A backlog of sellers
 
 In [the third full-size run](full-size-runs.md) the leader changed 79 times once 30,000 sellers waited. `BenchmarkOpenBacklog` reproduces that on one machine: 640 relays, five replicas on two cores,
@@ -38,4 +67,4 @@ and 30,000 sellers that give up an attempt after 1.5 s and retry after 1 s. Each
 | At most 256 requests in progress, the newest waiter first | 30,000, 13,787, 605 | 0, 3, 8 |
 
 The bound helps, and **does not end the collapse**. What fills the CPU then was not profiled. The guess is the 12,000 requests a second that are read and abandoned, and the handshakes after each change of leader.
-A refusal in place of the wait was rejected by reading: a relay repeats a refused call after its next heartbeat, which is sooner than the seller's timeout. Untried: a backoff at the relays, and a listener of its own for Raft.
+A refusal in place of the wait was rejected by reading: a relay repeats a refused call after its next heartbeat, which is sooner than the seller's timeout. [The directory under overload](directory-overload.md) has the profile and the fix.

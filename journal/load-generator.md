@@ -100,6 +100,36 @@ These were tried once each on a shared machine, where runs vary by 10%. None sho
 
 Not built: a TLS record layer that decrypts in place. The profile bounds its gain at about 8%, and it would duplicate `crypto/tls`.
 
+## Wake-ups at full size
+
+The third full-size run gave 93 cores to clients and 108 to batching packets. The guess was that both went to packets. But a host had 16 workers of 1,440 viewers, each
+waking twice in 10 ms (its loop and the runtime's monitor thread), and up to 6,500 datagrams a second that each woke a receiver. On 24 hosts in network namespaces,
+over a third of the launchers' time was the scheduler's.
+
+| Change | Before | After | Measured with |
+| --- | --- | --- | --- |
+| The batcher polls four times in an interval, with raw calls outside Go's poller | 508, 457, 477 | 201, 188, 198 | ms of CPU a second; 130 peers at 20 ms, 2 frames in each datagram, each answered; a shared machine |
+| The same with 10 frames in a datagram | 793, 830, 780 | 589, 600, 569 | |
+| The same with 5 peers | 530, 538, 512 | 422, 392, 410 | All six launchers of the next row |
+| All changes of the workers, native viewers | 39.4, 38.0, 37.9 | 24.9, 21.9, 24.0 | CPU seconds; 46,000 viewers at 1% of the bytes on 2 of 6 hosts, for 30 s; an idle machine |
+| All changes of the workers, `browsers-steady.yaml` | 14.7, 14.0, 14.0 | 12.6, 11.6, 13.5 | CPU seconds, where the edges took 13.1 to 15.7; an idle machine |
+
+The workers' changes are each below the noise of a run, so these are their shares of the profile before and after:
+
+| Change | Share before | After |
+| --- | --- | --- |
+| At most 8 workers for bursts on each of several hosts, polling at the batch interval. A worker without broadcasters goes idle, so the monitor thread sleeps | 1,600 polls a second on a host; 20% | 400; about 2% with browsers |
+| A timer wheel in place of a heap, whose swaps touched a dozen cold viewers | 3.3% (native) | Under 1% |
+| Edge-triggered polling, which the kernel does not check a second time | 3.5% (browsers) | 2.8% |
+| The requests that one read causes share a packet, except on lossy paths | 27% | 24% |
+| Shared response heads are decoded once | 6.6% | 3.0% |
+| Prefetching the next socket's objects | The misses are spread over a dozen functions | 2.1% for the prefetches |
+
+At full size that should halve the laboratory's 201 cores; it is computed, not measured. The price is 20 to 40 ms more at a join's p99 (0.13 to 0.16 s before, 0.18 s after).
+
+**A browser's cost was not halved.** It fell by 10% on an idle machine, and by 14 to 23% on a busy one. What remains is 41% in the kernel for packets that a real browser also sends, much of it the relay's
+side of TCP, and 13% in TLS. A first attempt at measuring the batcher, with 24 hosts at 4 ms, showed almost no gain: it polled 1,000 times a second for 370 datagrams.
+
 ## `browser-crowd.yaml`
 
 On an idle machine with 32 EPYC cores, the two commits in turn. The longest stall was 0.09 s. On 20 cores of a busy machine, three runs were void.

@@ -51,6 +51,23 @@ On real processes, `flash-sale` on 8 hosts passed with 1.4: the median order was
 and goodput was 1.004, where the first release had 0.987. It used 3,190 of its 3,260 node-seconds, against 2,910. That margin is too thin, so the default is 1.3, which was not run on `flash-sale`.
 A run of `flash-sale-small` on 6 shared cores saturated them, and was stopped.
 
+## Waiting against node-seconds
+
+`vokalo plan` at 6f13cab7's admission, one run each. Two boots for each missing instance order the quota in every scenario, and the surplus is cancelled once none is missing, so that is the wide order.
+Each cell has the seconds until 98% are admitted and until they have their rendition, the mean wait of a viewer in seconds, and the node-seconds. `second-wave` counts from its second opening.
+
+| Boots for each missing instance; seconds before a drain | `flash-sale` | `full-scale-tenth` | `full-scale` | `wrong-calendar` | `second-wave` |
+| --- | --- | --- | --- | --- | --- |
+| 1; 20 | 54, 83; 2.76; 3,427 | 58, 92; 3.69; 3,156 | 59, 88; 4.11; 30,546 | 57, 78; 4.74; 1,684 | 53, 69; 6.43; 2,072 |
+| **1.3; 20** | 49, 71; 2.54; 4,004 | 57, 84; 3.63; 3,193 | 56, 83; 4.01; 32,088 | 50, 72; 4.32; 1,752 | 50, 65; 6.39; 2,301 |
+| 2; 20 | 49, 63; 2.53; 4,391 | 57, 84; 3.55; 3,183 | 56, 83; 4.01; 32,088 | 50, 72; 4.39; 1,755 | 50, 64; 6.44; 2,330 |
+| 1.3; 10 | 49, 71; 2.54; 3,826 | 57, 84; 3.63; 3,044 | 56, 83; 3.99; 30,677 | 50, 72; 4.32; 1,712 | 112, 112; 13.02; 2,218 |
+
+Beyond 1.3 the queue gains nothing, since the fastest boots end it. Draining after 10 s saves 2 to 5%, and doubles the wait of a second wave. Both defaults stay.
+
+The plan's `full-scale` has 36 edges, so its failover reserve is 3.5% and then up to 10% instead of 1.5%, and it orders the whole quota in any case. Real hosts did better: 47 s, 84 s and 24,167 node-seconds
+([full-size runs](full-size-runs.md)). On one machine, `second-wave` passed with 49 s, 63 s and 2,251 node-seconds, and `wrong-calendar` with 50 s, 65 s and 1,746.
+
 ## Returning sooner
 
 | Change | Gain | Decision |
@@ -62,6 +79,15 @@ A run of `flash-sale-small` on 6 shared cores saturated them, and was stopped.
 
 A booted relay is 90% reserved after 6.7 s at the median at full size, and 7.9 s in `flash-sale`. While a queue stands, each redirect is charged 7,200 bytes, which protects
 the target from its own responses (`multi-machine.md`). With 1% of the bytes that is five times a viewer's rate, and with real ones 5%. This was left as it is.
+
+That surcharge makes the fill geometric: about a quarter of what is free moves each second. Halving it moved neither milestone of `full-scale-tenth` in `vokalo plan`. Starting viewers low from a surge's first second did:
+with a horizon of 20 s instead of 10 s the queue was a fifth shorter and ended 4 s sooner. With that and the cluster-wide order of the queue, a relay on real hosts is 90% reserved after 4.4 s at the median.
+
+## Short terms
+
+In the third full-size run, 79 leaders with terms of 3 s launched nothing. Each waited for a list from all 100 provider hosts, and for 5 s if under 75% of the relays had reported to it.
+A new leader now orders after 1 s without a list, and at once on incomplete reports that show a queue. An order that was recorded and never launched still waits for a list: launching it blindly could start it on a second host,
+and barring it would replace every boot at each change of the leader.
 
 ## A queue beside free capacity
 

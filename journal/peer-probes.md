@@ -50,10 +50,38 @@ Edges that hold their moves until the displaced have left the site's link passed
 
 The invariant `displaced_precede_newcomers` fails when displaced viewers are put in the newcomers' queue. It holds without the holds for them, since a relay that refuses a resume is above its limit for newcomers too.
 
+## Where the displaced HLS players went
+
+At 32%, two fifths of the displaced HLS players ended their playback, against a tenth of the native viewers that were queued. In their traces each segment took about 4 s.
+A holder remembers only the first relay to which it redirects. That one decided every request anew, so each segment searched the fleet again, and left a reservation of 4 s wherever it had landed.
+A relay now passes a segment on as it did the previous one, unless the same segment comes again.
+
+The same fleet, with `may_shed`, so a queued viewer counts as a drop and its segments are not owed. Each cell has missed / dropped, for seeds 1 and 2.
+
+| Edges lost | Displaced viewers | Each segment searches | Segments follow the first; chosen | The same, and central relays pace in a large loss |
+| --- | --- | --- | --- | --- |
+| 8% | 960 | 0 / 1 | 0 / 1; 0 / 0 | 0 / 1 |
+| 16% | 1,920 | 3 / 9 | 0 / 9; 0 / 10 | 0 / 9 |
+| 24% | 2,880 | 2,058 / 61; 4,175 / 150 | 512 / 35; 1,770 / 77 | 776 / 40; 1,665 / 70 |
+| 32% | 3,840 | 7,716 / 781; 9,841 / 862 | 6,429 / 502; 8,572 / 589 | 6,367 / 498; 8,202 / 737 |
+| 40% | 4,800 | 12,773 / 1,665; 13,425 / 1,978 | 15,224 / 1,847; 13,978 / 1,790 | 11,966 / 1,455; 14,311 / 1,563 |
+
+The fleet's limit is thus about 24%, where the ideal system's is 38%: the budget fills the site's link to three quarters, and a search's handshakes weigh 25 times too much on links that are scaled down.
+Beyond it, each further displaced viewer adds 0.5 to 1.4 drops. At 40% the change gains nothing, since nothing is left to find.
+
+That first kept chains of any length. In seed 83 a player then took four redirects through overloaded edges for every segment, a second in all, and stayed 7 s late for 15 s.
+Only a chain of two is kept now; the table is from before that. A holder that learnt where its session had landed would need none, but that takes a further redirect, and was not built.
+
+I expected pacing to protect the copies from the catch-up of the displaced, and it did spare undisturbed viewers at 40%. But a paced link does not queue, so its estimate rose to 2.9 times its rate
+within 3 s. `TestLossThatFillsTheSiteLinkDisturbsNobodyElse` then missed 152 to 3,168 segments on eight seeds. Without pacing, 10 of 12 seeds pass; the others have 3 misses, and 4 lowered viewers, when the edges return.
+
+The drops at 8% and 16% are simulated stock players that lost all three holders. The browser player now has its session listed again at an entry relay, which a stock player cannot do.
+
 ## Wrong guesses
 
 - That the displaced fit in all of the nominal free capacity. At 84% of it every edge stood at 97%, and 5 segments were missed: a viewer is 1.4% of these links, and playlists and catch-up take the rest. Lowering now begins at 80%, and not at two thirds.
 - That a running relay always answers within 200 ms. When a region's viewers return from their own outage, retransmissions fill its edges' queues, and probes were lost for up to 0.8 s. A peer that has just answered for its viewers gets 1.25 s.
+- That a peer always answers once before that. With half of all viewers offline for 2 s, 6 of 12 seeds lowered 1 to 11 of them. A relay that has suddenly lost viewers itself now allows every peer 1.25 s, which left 2 of 12.
 - That this was all of that case. Those edges also cut their link estimates, were demoted, and handed viewers off, which the rule for slow machines then lowered. That rule now needs demoted relays in two domains; with the condition on handoffs alone, a congested cloud relay still had two viewers lowered. The false cuts remain, and cost about 35 segments before and after.
 - That the hints show the free capacity. An unsteady relay advertises none, so during a shortage of the site's link a half-empty cluster looked full, and seed 4 lowered one viewer. A relay now also goes by its own free share.
 - That relays which hand viewers off for a lost upstream could be counted one by one. They answer probes, so no sample finds the rest, and the first viewers took the reserve: 11 and 58 misses. Each now counts as two.

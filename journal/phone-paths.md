@@ -81,7 +81,7 @@ cut the poor path's late native parts from 829 to 528, and the delay line's fram
 
 A native viewer that refuses a lower rendition and asks for 2.56 Mbit/s on the poor path must lose 27% of its segments. It lost 82%: two segments waited in the kernel, and only expired ones were skipped.
 Half a segment of backlog and a skip to the newest keyframe made that 51%. The rest is its first seconds at each relay, and its own moves, which cannot help. Such viewers make four fifths of the class's misses.
-Skipping by a forecast, before the first miss, was not built: a viewer on a slow edge looks the same, and a handoff serves that one better.
+Skipping by a forecast, before the first miss, was [built only later](first-picture.md): a viewer on a slow edge looks the same, and a handoff serves that one better.
 
 ## A wrong first round trip
 
@@ -95,12 +95,14 @@ data has been acknowledged, which the TLS handshake provides.
 | Before, and the first two steps, side by side; 506 | 16 cores each, on a busy host | 0.755, 0.762 | 0.65, 4.7; 0.58, 3.8 | 38%, 13% | Both void: stalls of 4 s |
 | The first two steps and the seller's BBR; 506 | 32 idle cores | 0.826 | 0.369, 1.53 | 2.2% | Failed |
 | With the rest; 506 | 13 cores | 0.840 | 0.358, 1.44 | 1.5% | Void: a stall of 0.28 s |
-| The final code; 1 | 14 cores | 0.855 | 0.340, 1.40 | 1.9% | Failed |
+| All of the above; 1 | 14 cores | 0.855 | 0.340, 1.40 | 1.9% | Failed |
 
 In the rows after the first, reach was 0.993 or more, the part delay 0.90 to 0.93 s at p99, and no session was dropped.
 `auction` and `slow-edge` passed once each with these changes. `browser-crowd` was not run.
 
-**The limit on p95 cannot be met.** HLS players on the poor path are 4.6% of the joins, and need five round trips and 50 KB at 2 Mbit/s, which is 1.1 s. That leaves 0.4% for all others, and
+[Later work](first-picture.md) continues from here.
+
+**The limit on p95 cannot be met with stock HLS players.** HLS players on the poor path are 4.6% of the joins, and need five round trips and 50 KB at 2 Mbit/s, which is 1.1 s. That leaves 0.4% for all others, and
 29% of the native ones there take over 1 s too, since one lost packet or one redirect is enough.
 Without the poor path, 3% of the joins take over 1 s. Goodput lacks the poor path's viewers, who get 26 to 36% of the bits that they ask for, and the long tail's HLS sessions, which end before their upgrade.
 

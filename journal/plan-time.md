@@ -29,4 +29,18 @@ An edge therefore keeps 130 viewers, and the time comes from having 36 edges in 
 | `seller-rush` | 63 | 1.8 | 0.942 | 0.960 |
 | `starved` | 20 | 0.5 | 0.887, 0.874 | 0.897, 0.882 |
 
+## The heaviest four files
+
+The floor of 130 viewers for each edge kept four files at two and a half to three and a half times the bound on work. These CPU seconds are from a machine whose load about doubled them: `seller-rush` took 132 there, and 63 above.
+
+| Option | `browsers-tenth`: time, goodput | `seller-rush`, which measures 0.960 | `seller-surge` |
+| --- | --- | --- | --- |
+| Before | 133, 0.906 | 132, 0.942 on an earlier commit | 188 |
+| Fewer edges, until 20 s of work are left | 76, 0.870 | 59, **0.918** | 83 |
+| **Sellers send whole segments, and then fewer edges until 30 s are left** | 87, 0.913 | 111, 0.938 | 73 |
+
+The other files are simulated as before.
+
+## Limits
+
 The cost: a plan no longer models the CPU time of parts and HTTP/2, so it misses a limit that comes from those. `--exact` still does.

@@ -27,3 +27,25 @@ The goal of 0.9 is not met. Three things stand in the way:
 | The whole cluster's rate of service | 0.56 to 0.66 before the last two changes. It needs a field in the reports and the hints |
 
 A wrong guess: the first runs showed tickets of 60 and 120 s admitted together, which looked like a broken order. Their `byte_divisor` of 100 had made the retry hints 15 s long.
+
+## The whole cluster's queue
+
+[The order](queue-order.md) gave every relay the cluster's histogram of waits. The estimate now takes its position from that, its rate from the cluster's departures, and every boot that the queue needs instead of the next one.
+The simulator, one run each:
+
+| Change | 6 edges of 430 viewers, waits of 60 s | 12 of 110, 10 s | `flash-sale-small` | `cold-burst` |
+| --- | --- | --- | --- | --- |
+| Before (583816fa) | 0.62 | 0.37 | 0.56 | 0.39 |
+| The cluster's position, departures and boots | 0.69 | 0.87 | 0.71 | 0.58 |
+| A tighter order, and no pieces of free capacity smaller than a viewer | 0.72 | 0.96 | | 0.59 |
+| Departures averaged over 80 instead of 200 (not kept) | 0.75 | 0.97 | | 0.59 |
+| A rise of the departures is continued | 0.81 | 0.98 | | 0.58 |
+
+In the first column, 0.94 to 0.98 of the estimates are accurate in every 20 s from a minute after the surge, against 0.75 to 0.82. In `scenarios/steady-queue.yaml` the share went from 0.60 to between 0.88 and 0.91 on three seeds,
+counting the queue's start. With real processes it was 0.88, in one run. So the goal holds once a queue moves steadily, and not before:
+
+- A crowd's rate of departures rises fourfold in its first minute. A prior for that would be the scenarios' own distribution of sessions, so none was built in.
+- In `cold-burst` the boots take 41 to 90 s, and the first ones come before any has been measured.
+- In `flash-sale-small` an edge is killed after the first estimates, and the departures then refill the reserve. The 20 s before the queue's end have 0.85 to 0.91.
+
+A mistake that a unit test found: a client that waits for a parent or an origin was told one second for ever, since the relays had capacity. Only a ticket that any relay could serve has a position.

@@ -28,13 +28,33 @@ The ledger has no entry for each player. It measures their sum, to tell their CP
 With that pacer and a busier machine, the clip cost 107 to 122 µs, and nginx 93 to 99. Two runs finished all 3,000, and the first refused 433 newcomers. The margin is thin while the crowd arrives, since
 connections and buffer fills are then counted into the cost of a response. A newcomer's playlist now waits up to 3 s for capacity. One run with that finished all 3,000 at 86 µs, on a quieter machine, where nobody had to wait; its gain is therefore not measured.
 
+**The runs that refuse.** With the ledger's limit logged at each tick, six runs on an exclusive core all finished, and the limit stayed at least 25% above the players. With another process taking 30% of the core, 1 of 4 refused 362 playlists.
+The edge then counted on 0.6 cores. It gives recordings 70% of that and newcomers 80% of the rest, and priced a response at 135 µs while the crowd connected, against about 90 µs later. That admits 2,500. Nobody who was admitted stalled.
+It is the intended answer to a short CPU, and was left: a smaller margin would evict players instead.
+
 ## The tree
 
 An edge reads through the central relay that a hash of the segment's run names, on the link protocol, so the checksum and the token's check at the hall are unchanged. The clip's 20 segments left the halls 20 times.
 The check for a deletion composes: each level starts its call after the request has arrived. A parent that refuses for the site's link must not be bypassed, so that refusal is distinct from every other failure.
-MP4 files at first read the halls outside that budget: five downloads cost live viewers 200 segments on a 30 Mbit/s site link. Reading them through the parent would evict its clips, so an edge asks it only for the bytes of the link. Nobody missed one in two runs after that, and 9 were missed in another. That is not traced; the estimate of an undeclared link may be too high until it queues.
+MP4 files at first read the halls outside that budget: five downloads cost live viewers 200 segments on a 30 Mbit/s site link. Reading them through the parent would evict its clips, so an edge asks it only for the bytes of the link. Nobody missed one in two runs after that, and 9 were missed in another.
 An edge that reaches no central relay in time still reads the halls without that budget.
-Playlists are still built at each relay from the halls, at most twice a second.
+
+**The remaining misses** had two causes. Until an undeclared link queues, its estimate is a central relay's whole link, for the sake of displaced viewers, and recordings got half of that: 170 Mbit/s on a link of 30.
+The saturated link was then remembered at what the live copies alone had received, so parents ended copies. Recordings now grow only by what the load has proved, and count towards the remembered rate.
+The two changes were not measured apart.
+
+| `history/downloads-fill-site-link.py` | Runs with misses | Downloads, Mbit/s |
+| --- | --- | --- |
+| Before, 20 s | 1 of 4 | Not recorded |
+| Before, 40 s | 1 of 6 | 2.5 to 3.8, and 8.2 in the failing run |
+| After, 40 s, which no cache holds | 0 of 6 | 5.3 to 7.1 |
+
+Rejected by reasoning: a duty cycle at each edge, whose sum over 600 edges is unbounded, and one at the parent, which one slow edge would use up. The price is a ramp of some seconds for a crowd on a fast link that is not declared.
+
+**Files.** One of up to half the cache is made of cached segments. A longer one would evict its own start before a second reader came.
+
+**Playlists.** Sending the parent's playlist would also align the edges' numbers, but an event playlist must stay append-only across a change of parent, and each reload of a long show would need a delta.
+The edge instead reads the listing and the outlines through the parent, which coalesces them and caches nothing. The check for a deletion is thus unchanged. A date search still goes to the halls.
 
 ## A playlist of 24 hours
 
@@ -46,6 +66,17 @@ Playlists are still built at each relay from the halls, at most twice a second.
 | **Pages of outlines, written at ingest** | 338 reads. They are derived data, checked against the index's digests, so a lost page costs only time |
 
 The rest of the time went to the index: each page of a range read a full page from every run, and sorted them. It now stops at the oldest run that fills the page.
+
+The first request after a start still took 0.23 to 0.53 s. `BenchmarkDayLongPlaylist`, with all nodes in one process on a shared machine:
+
+| Step | Cores | First request, ms | Later ones, ms | Allocated, MB |
+| --- | --- | --- | --- | --- |
+| One relay and the halls | 2 | 277 to 526 | 180 | 146 |
+| A central relay in between; reused buffers, sized slices and no floating point | 2 | 237 to 289 | 180 to 194 | 34 |
+| Six ranges of outlines at once; one lock for a page of the index | 2 | 170 to 247 | 131 to 146 | |
+| The same | 4 | 101 to 202 | 73 to 98 | 42 |
+
+I took the page faults of the allocations for the whole cause. Removing three quarters of them only paid for the added hop. The rest was one goroutine that waited for 338 cold reads in turn.
 
 ## Rewind
 
@@ -66,9 +97,19 @@ A play token does not open the recording. A public stream has no token at all, a
 
 Retention rewrites kept segments before it deletes their file. That costs one write for each retention period. Showing a clip by its cue's ID avoids comparing the directory's clock with the broadcaster's.
 
-## Not built
+## A show's ID
 
-**A show ID that does not derive from epochs.** The ID is stored with each epoch and never changes, and orders name a show's stored epochs. What remains of the derivation is that an ID is at most its first epoch.
-Listings use that as a bound, and halls of 0001eadc as a fence. A counter would need a second mapping in every hall, and users would see the same behaviour.
+The ID is stored with each epoch, and orders name a show's stored epochs. Its value is still allocated from the epochs: it is the lowest that may belong to the show.
 
-**The archive.** Relays read halls only through `replay.hall`, and retention decides what to keep only in `Store.applyRetention`. An archive needs a state between present and expired in the index, which survives the loss of its log files and is repaired without the bytes.
+| Option | Verdict |
+| --- | --- |
+| A counter or a random ID from the directory, with the next one in each grant for the case that the show has just ended | The directory hears of an end up to 2 s late. Two ends within that time give two shows one ID, and deleting one deletes both |
+| The end waits for the directory | Puts it on the path of `Close`, and no show could end during its outage |
+| An opaque string that encodes the stream and the number | Every API would have two IDs, since the webhooks of 0001eadc promise the number |
+| **The number, allocated without coordination** | Both halls, the directory and a relay reach the same value after any race. The docs no longer promise a relation to epochs |
+
+The first release stored no shows, so its recordings could not be clipped, kept or deleted one by one. Replay now gives each of them the ID of its first stored epoch.
+
+## A rollback
+
+An origin of 0001eadc ignores orders, so it would serve a deleted show and expire a clip. A marker with another format version stops it on a disk that has saved an order. The directory refuses it on any other disk.

@@ -41,7 +41,8 @@ The first step was not taken apart. An earlier prototype of BBR alone left 3,681
 
 ## What remains
 
-- A stock HLS player that joins while renditions are dropped never learns of them, since it reads the multivariant playlist once.
+- A stock HLS player reads the multivariant playlist once, so one that joined while renditions were dropped stayed low. The seller now declares them as `omitted`, and relays list them.
+  The previous epoch's ladder was no substitute: a low start has none. Listing one more variant in every session was none either, since its bitrate is not known.
 - If the uplink falls during a probe, the drop comes about 2 s later. In the unit test's model that cost 4 segments.
 - On a short path the seller first tries another gateway, which repeats a segment and can cost one.
 - The backoff of probes is up to 64 s, so a recovered uplink can stay unused for that long. With 32 s, padding took up to 8% of a 2.5 Mbit/s uplink.

@@ -79,6 +79,28 @@ A kill of 26% at 2,500 Mbit/s queues 2,473 viewers. This sweep has no point on r
 On real processes, `slow-site-link-delays-most-watched.py` cost the most watched stream up to 24 segments before, and up to 1 to 14 in seven runs of the steps above. Its
 connections are silent for over 3 s after the link falls to a third, which no order of sending can repair.
 
+## A full link with a queue share of 0.8
+
+At 700 Mbit/s the copies had reserved 707 and got about 645, for 50 s. Most subscribers saw a queue share of 0.8, which ends nothing and even lets a crowd's copies grow.
+The network divides the link equally among connections, so only the busiest ones, at the sale's parents, fell behind, by up to 2.8 s. A lower quartile and a median hide those by design.
+
+| Change, at 700 Mbit/s | Reach; missed; dropped | The last gap |
+| --- | --- | --- |
+| None | 0.813; 2,456; 0 | At the end, 65 s |
+| The link is full at 0.8 if a twentieth of the copies lag by a second; chosen | 0.624; 281; 21 | 16 to 20 s |
+| Also the ceiling from the mean of the sent rate, not its latest sample, which had been 7% high | 0.565; 291; 13 | The same; not kept |
+
+The earlier reach came from copies that the link did not carry. The sweep with that change, where the rows from 900 Mbit/s up are as above:
+
+| Site link, Mbit/s | No fault, seed 501 | Seeds 502 and 503 | 8% of the edges killed |
+| --- | --- | --- | --- |
+| 700 | 0.624; 281; 21 | 0.537; 0; 0 and 0.768; 0; 0 | 0.607; 523; 125 |
+| 625 | | 0.596; 314; 31 and 0.653; 809; 107 | |
+| 550 | 0.476; 1,790; 95 | | 0.503; 3,478; 385 |
+
+The long tail still overshoots an undeclared link at 4 to 6 s, when it arrives within 5 s. At 700 Mbit/s 95% of the gaps lie before 12 s, and at 550 over 90% before 20 s; those after 12 s are mostly of viewers that return from the queue.
+Single gaps recur at 550 and 625 Mbit/s. After the kill, the displaced that fit nowhere resume as others leave, for up to 20 s at 550 Mbit/s.
+
 ## Scenarios on real processes
 
 One run each. Those of 0001eadc followed on the same machine.

@@ -91,3 +91,10 @@ The relay's heartbeats leave by the same link, and their receivers already repor
 
 `slow-edge.yaml` passed with the last rule (one run), and its links at a tenth and at half of 300 Mbit/s were cut to 23 and 106. A fair queue would hide a full link from heartbeats, so paths that once kept up and are all behind for 5 s
 still cut it. That fallback has only a unit test. The policer's known issue is about raising the rate, and is unchanged.
+
+## A link at a tenth admitted the queue
+
+In the deterministic simulator's case with 40% HLS players, 6 of 32 seeds had a delivery of over 5 s, and one had 3 misses beyond the allowance. The guess had been that HLS players stay too long.
+A trace showed newcomers instead. Half of the edge's viewers left by themselves within 2 s, too few were left to cut the rate, and the edge gave their capacity to the queue. The cut came 10 s after the fault.
+
+A relay now takes nobody while viewers are late and its heartbeats meet a queue, unless it has cut its rate. The same 32 seeds then had a worst delivery of 4.2 s, and at most 3 misses in all, each within the allowance.

@@ -33,4 +33,4 @@ The latency was the default of 400 ms. A viewer of parts was on an edge, and the
 
 Two earlier runs were void: the script's comparison did not finish.
 
-Sellers per core and memory per seller are not measured.
+`TestLossyUplink` has since repeated this with a viewer in Chromium, and [the WHIP entry](whip.md) has sellers per core.

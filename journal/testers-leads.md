@@ -4,17 +4,17 @@ Models testing the fixes left these. None has a script. "Read" means that it com
 
 ## Seen once
 
-- `history/audit` with `faults -tls` once timed out with a relay not ready. Of two later runs on shared cores, one had 5,144 violations in the surge, and the other one miss and two admissions out of order.
+- The checker with `faults -tls` once timed out with a relay not ready. Of two later runs on shared cores, one had 5,144 violations in the surge, and the other one miss and two admissions out of order.
 - Its `slow-link` left one edge without the most watched stream for 27 s. Behind a bridge nothing was missed, so its own shaping may be the cause.
 - On an ingress at 70%, a stream with 8 viewers missed 13 segments while one with a single viewer missed none.
 - A viewer that stopped reading and then became unreachable was freed after 16.6 s, not 7.
 - ffmpeg reports an overlap of one or two frames in a replay of a show whose encoder with B-frames reconnected.
 - `ingest/long-fragments-block-site.py` failed once on cores that other clusters shared, where its relays lost their leases.
-- An HLS surge caused `upstream_short` and one to three misses with the halls' egress half used. `history/audit`'s `churn` had two misses after a loss of three edges.
+- An HLS surge caused `upstream_short` and one to three misses with the halls' egress half used. The checker's `churn` had two misses after a loss of three edges.
 - A show that closely followed another during a restore merged with it.
 - In a full cluster, a show that outgrows its declared bitrate goes off air and queues.
 - Seeds 260, 420 and 612 failed on d20cf33b, by known issues. Seeds 612, 820 and 826 failed on f8bfb62, seed 130 on 336f294, and seed 34 on 964a2812. Any change of timing moves such failures to other seeds.
-- `history/audit`'s `mixed` and `overlap` failed at load averages of 170 to 315.
+- The checker's `mixed` and `overlap` failed at load averages of 170 to 315.
 - Under CPU overload, HLS sessions that were displaced during an interruption got 503 for listed filler, once the seller's next epoch was only stored.
 - `storage/slow-replica-misses-revocation.py TRIGGER=follower` once ran for over 15 minutes without output, on overloaded cores.
 - A POST whose `moov` boxes alternate between video alone and audio alone stored 9 s as 18 s, out of sync, once with a 204. d20cf33b answered 400.

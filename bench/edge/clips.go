@@ -16,8 +16,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/vokalo-live/vokalo/client/admin"
 	"github.com/vokalo-live/vokalo/internal/auth"
-	"github.com/vokalo-live/vokalo/internal/directory/admin"
 	"github.com/vokalo-live/vokalo/internal/lab/cluster"
 	"github.com/vokalo-live/vokalo/internal/lab/scenario"
 	"github.com/vokalo-live/vokalo/internal/origin/history"
@@ -138,12 +138,12 @@ func (a *audience) measureClip(playerCount int) error {
 		return err
 	}
 	creationTime := time.Since(start)
-	token, err := local.GetKeys().SignClipToken(stream, clip.ID.String(), time.Now(), time.Hour)
+	token, err := local.GetKeys().SignClipToken(stream, clip.ID, time.Now(), time.Hour)
 	if err != nil {
 		return err
 	}
 	playErr := a.playRecording("vokalo", playerCount,
-		newRelayRecording(token, replay.ClipPrefix+clip.ID.String(), replay.PlaylistName, 0))
+		newRelayRecording(token, replay.ClipPrefix+clip.ID, replay.PlaylistName, 0))
 	readCount, relayCount, err := countHallReads(a.ctx, local)
 	fmt.Printf("       the clip was made in %.2f s; its %d segments left the halls %d times in all\n",
 		creationTime.Seconds(), clipSegmentCount, readCount)

@@ -18,7 +18,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
-	"github.com/vokalo-live/vokalo/internal/directory/admin/console"
+	"github.com/vokalo-live/vokalo/internal/directory/console"
 	"github.com/vokalo-live/vokalo/internal/lab/camera"
 	"github.com/vokalo-live/vokalo/internal/lab/cluster"
 	"github.com/vokalo-live/vokalo/internal/lab/cluster/network"
@@ -43,6 +43,7 @@ const (
 
 type options struct {
 	executable, srsPath, mediaMTXPath, moduleDirectory string
+	joinCount                                          int
 	duration                                           time.Duration
 	path                                               scenario.PathClass
 }
@@ -54,6 +55,7 @@ func main() {
 	flag.StringVar(&o.mediaMTXPath, "mediamtx", "", "a MediaMTX binary, to measure its Low-Latency HLS too")
 	flag.StringVar(&o.moduleDirectory, "modules", "web/node_modules", "the directory with hls.js and mpegts.js")
 	flag.DurationVar(&o.duration, "duration", 30*time.Second, "length of the measurement without faults")
+	flag.IntVar(&o.joinCount, "joins", 0, "how often each player is first started in a new browser")
 	flag.Float64Var(&o.path.RoundTripMs, "rtt-ms", 0, "the browsers' round trip; the relays then serve HTTPS")
 	flag.Float64Var(&o.path.JitterMs, "jitter-ms", 0, "the range of each direction's delay, with -rtt-ms")
 	flag.Float64Var(&o.path.LossPercent, "loss-percent", 0, "the loss in each direction, with -rtt-ms")
@@ -108,7 +110,10 @@ func runBenchmark(ctx context.Context, o options) error {
 		outputs = append(outputs, "rtmp://"+address+"/live/"+name+"?token="+token)
 	}
 	edgeURLs := strings.Join(local.ListAddresses(scenario.TierEdge, local.GetRelayURL), ",")
-	contenders := []contender{{"vokalo smooth", "smooth", edgeURLs}, {"vokalo realtime", "realtime", edgeURLs}, {"vokalo LL-HLS, hls.js", "hls", edgeURLs}}
+	contenders := []contender{
+		{"vokalo smooth", "smooth", edgeURLs}, {"vokalo realtime", "realtime", edgeURLs},
+		{"vokalo HLS, hls.js", "smooth-hls", edgeURLs}, {"vokalo LL-HLS, hls.js", "hls", edgeURLs},
+	}
 	for index, p := range listPeers(o) {
 		publishURL, played, stop, err := p.start(directory, links, len(local.ListNodes())+index)
 		if err != nil {
@@ -126,6 +131,9 @@ func runBenchmark(ctx context.Context, o options) error {
 	time.Sleep(onAirTime)
 	site := servePages(o.moduleDirectory)
 	defer site.Close()
+	if err := measureJoins(ctx, directory, site.URL, contenders, o.joinCount); err != nil {
+		return err
+	}
 	var pages []*page
 	for _, c := range contenders {
 		p, err := openPage(ctx, directory, site.URL, c)

@@ -43,7 +43,7 @@ function recordFrame(_, { expectedDisplayTime, mediaTime }) {
   while (appends.length > 1 && appends[0].end <= mediaTime) {
     appends.shift();
   }
-  measurement.bufferTimes.push((displayTime - appends[0].time) / 1000);
+  measurement.bufferTimes.push((displayTime - (appends[0]?.time ?? displayTime)) / 1000);
   const frameSeconds = (displayTime - previousDisplayTime) / 1000;
   measurement.longestFrame = Math.max(measurement.longestFrame, frameSeconds);
   measurement.frozenTime += frameSeconds > MIN_FREEZE_SECONDS ? frameSeconds : 0;
@@ -53,6 +53,7 @@ function recordFrame(_, { expectedDisplayTime, mediaTime }) {
 }
 
 video.requestVideoFrameCallback(recordFrame);
+video.addEventListener("emptied", () => appends.splice(0));
 video.addEventListener("waiting", () => measurement.stallCount++);
 globalThis.firstPicture = new Promise((resolve) => video.requestVideoFrameCallback(() => resolve(true)));
 globalThis.takeMeasurement = () => {
@@ -79,6 +80,7 @@ const startPlayer = (options) => (globalThis.player = new Player(video, { relays
 ({
   smooth: () => startPlayer({}),
   realtime: () => startPlayer({ mode: "realtime" }),
+  "smooth-hls": () => startPlayer({ Hls }),
   hls: () => startPlayer({ mode: "realtime", Hls }),
   // The settings of MediaMTX's own page.
   "peer-hls": () => {

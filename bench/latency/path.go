@@ -60,6 +60,31 @@ func stopDelayLine(line *network.DelayLine) {
 	}
 }
 
+// measureJoins prints each contender's time to the first picture in a browser that has no connection. They take turns.
+func measureJoins(ctx context.Context, directory, siteURL string, contenders []contender, count int) error {
+	durations := map[contender][]float64{}
+	for range count {
+		for _, c := range contenders {
+			p, err := openPage(ctx, directory, siteURL, c)
+			if err != nil {
+				return fmt.Errorf("%s: %w", c.name, err)
+			}
+			m, err := evaluateScript[measurement](p, "takeMeasurement()")
+			if p.close(); err != nil {
+				return fmt.Errorf("%s: %w", c.name, err)
+			}
+			durations[c] = append(durations[c], m.FirstPicture)
+		}
+	}
+	for _, c := range contenders {
+		if values := durations[c]; len(values) > 0 {
+			fmt.Printf("%s, first picture of %d joins: p50 %.3f s, min %.3f s, max %.3f s\n", c.name, count,
+				getQuantile(values, 0.5), getQuantile(values, 0), getQuantile(values, 1))
+		}
+	}
+	return nil
+}
+
 // measureSwipes prints the time from setStream until the first picture of the other stream.
 func measureSwipes(ctx context.Context, p *page) error {
 	for _, isPreloaded := range []bool{false, true} {

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -106,6 +108,7 @@ type load struct {
 	warmUp, duration time.Duration
 	segmentLimit     int // per gateway; 0 for none
 	firstIndex       uint32
+	streamCount      int // per gateway; 0 for streamsPerGateway
 }
 
 // runLoad returns, in ascending order, the latency of each segment acknowledged after the warm-up.
@@ -123,6 +126,15 @@ func (b *benchmark) runLoad(l load) ([]time.Duration, error) {
 	return slices.Sorted(slices.Values(slices.Concat(latencies...))), err
 }
 
+// receiveAnswer skips the timeline's entries, which a hall sends for each opened stream.
+func receiveAnswer(conn *link.Conn) (wire.Frame, error) {
+	for {
+		if frame, err := conn.Receive(); err != nil || frame.Type != wire.TypeTimeline {
+			return frame, err
+		}
+	}
+}
+
 // openStreams opens IDs 0 to count-1 as resumes, which admission does not limit.
 func (b *benchmark) openStreams(conn *link.Conn, prefix string, count uint64) error {
 	for id := range count {
@@ -134,7 +146,7 @@ func (b *benchmark) openStreams(conn *link.Conn, prefix string, count uint64) er
 		conn.Send(request)
 	}
 	for range count {
-		frame, err := conn.Receive()
+		frame, err := receiveAnswer(conn)
 		if err != nil {
 			return err
 		}
@@ -151,7 +163,10 @@ func (b *benchmark) runGateway(ctx context.Context, l load, name string, start t
 		return nil, err
 	}
 	defer conn.Close()
-	if err := b.openStreams(conn, name, streamsPerGateway); err != nil {
+	// Both halls get the same segments at the same times.
+	random := rand.New(rand.NewPCG(topology.HashString(name), uint64(l.firstIndex)))
+	streamCount := cmp.Or(l.streamCount, streamsPerGateway)
+	if err := b.openStreams(conn, name, uint64(streamCount)); err != nil {
 		return nil, err
 	}
 	windowSize, end := closedLoopWindow, start.Add(l.warmUp+l.duration)
@@ -186,12 +201,12 @@ func (b *benchmark) runGateway(ctx context.Context, l load, name string, start t
 			return nil, err
 		}
 		if l.rate > 0 {
-			dueAt = dueAt.Add(time.Duration(rand.ExpFloat64() * gatewayCount * segmentBytes / l.rate * float64(time.Second)))
+			dueAt = dueAt.Add(time.Duration(random.ExpFloat64() * gatewayCount * segmentBytes / l.rate * float64(time.Second)))
 			time.Sleep(time.Until(dueAt))
 		} else {
 			dueAt = time.Now()
 		}
-		template, id, index := &b.segments[rand.IntN(len(b.segments))], uint64(count%streamsPerGateway), l.firstIndex+uint32(count/streamsPerGateway)
+		template, id, index := &b.segments[random.IntN(len(b.segments))], uint64(count%streamCount), l.firstIndex+uint32(count/streamCount)
 		dueTimes.Store(template.getExpectedReport(id, index), dueAt)
 		template.send(conn, id, index)
 	}
@@ -213,7 +228,7 @@ func (b *benchmark) runGateway(ctx context.Context, l load, name string, start t
 
 func receiveReports(conn *link.Conn, dueTimes *sync.Map, onReport func(dueAt time.Time)) error {
 	for {
-		frame, err := conn.Receive()
+		frame, err := receiveAnswer(conn)
 		if err != nil {
 			return err
 		}

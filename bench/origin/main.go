@@ -1,7 +1,7 @@
 //go:build linux
 
 // Command origin measures one origin beside raw appends on the same disk: acknowledged ingest,
-// acknowledgement latency with and without backfill, and restart time and memory.
+// acknowledgement latency with and without backfill or an archive, and restart time and memory.
 //
 // Gateways are simulated in the same process, over loopback TLS, and check every reported digest.
 // One hall has the disk to itself, as in production, so "acknowledged" is that hall's Stored report.
@@ -38,11 +38,19 @@ type benchmark struct {
 	directory string
 	keys      origintest.Keys
 	segments  []segmentTemplate
+
+	linkMbps      float64
+	storageParent string
 }
 
 func main() {
 	parent := flag.String("directory", os.TempDir(), "a directory on the disk under test; needs 20 GB")
-	parts := flag.String("parts", "ingest,latency,restart", "the measurements to run; latency needs ingest or -rate")
+	parts := flag.String("parts", "ingest,latency,restart",
+		"the measurements to run, also archive; latency needs ingest or -rate")
+	b := &benchmark{}
+	flag.Float64Var(&b.linkMbps, "link-mbps", 2500, "for archive: the shard's link")
+	flag.StringVar(&b.storageParent, "storage-directory", "/dev/shm",
+		"for archive: a directory of SeaweedFS, off the disk under test")
 	rate := flag.Float64("rate", 0, "ingest rate in MB/s that the latency load is a share of, in place of the measured one")
 	profile := flag.String("cpuprofile", "", "write a CPU profile to this file")
 	serve := flag.String("serve", "", "internal: run the origin of the restart measurement in this directory")
@@ -51,7 +59,7 @@ func main() {
 	if *serve != "" {
 		err = serveOrigin(*serve)
 	} else {
-		err = runBenchmark(*parent, strings.Split(*parts, ","), *rate*1e6, *profile)
+		err = b.runParts(*parent, strings.Split(*parts, ","), *rate*1e6, *profile)
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "bench/origin:", err)
@@ -59,13 +67,13 @@ func main() {
 	}
 }
 
-func runBenchmark(parent string, parts []string, ingestRate float64, profilePath string) error {
+func (b *benchmark) runParts(parent string, parts []string, ingestRate float64, profilePath string) error {
 	directory, err := os.MkdirTemp(parent, "vokalo-bench-origin-")
 	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(directory)
-	b := &benchmark{directory: directory, segments: makeSegmentTemplates()}
+	b.directory, b.segments = directory, makeSegmentTemplates()
 	if err := auth.CreateKeys(filepath.Join(directory, "keys")); err != nil {
 		return err
 	}
@@ -85,6 +93,11 @@ func runBenchmark(parent string, parts []string, ingestRate float64, profilePath
 	}
 	if slices.Contains(parts, "restart") {
 		if err := b.reportRestart(); err != nil {
+			return err
+		}
+	}
+	if slices.Contains(parts, "archive") {
+		if err := b.reportArchive(b.linkMbps, b.storageParent); err != nil {
 			return err
 		}
 	}

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/vokalo-live/vokalo/internal/directory/admin"
-	"github.com/vokalo-live/vokalo/internal/directory/admin/console"
+	"github.com/vokalo-live/vokalo/client/admin"
+	"github.com/vokalo-live/vokalo/internal/directory/console"
 )
 
 func newNodeGroupCommand() *cobra.Command {

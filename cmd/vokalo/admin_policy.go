@@ -9,13 +9,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/vokalo-live/vokalo/internal/directory/admin"
-	"github.com/vokalo-live/vokalo/internal/topology"
+	"github.com/vokalo-live/vokalo/client/admin"
 )
 
 func newPolicyCommand() *cobra.Command {
 	show := newAdminCommand(&cobra.Command{Use: "show", Short: "Show the policy"},
-		func(ctx context.Context, client *admin.Client, _ []string) (topology.Policy, error) {
+		func(ctx context.Context, client *admin.Client, _ []string) (admin.Policy, error) {
 			return client.GetPolicy(ctx)
 		}, printPolicy)
 	return newParentCommand("policy", "Show and change the settings that apply to every relay", show, newPolicySetCommand())
@@ -29,7 +28,7 @@ func newPolicySetCommand() *cobra.Command {
 	flags.String("reserve", "", "the failure for which capacity stays free: relay, or domain for the largest region")
 	names := []string{"playback", "cdn-url", "reserve"}
 	command.MarkFlagsOneRequired(names...)
-	return newAdminCommand(command, func(ctx context.Context, client *admin.Client, _ []string) (topology.Policy, error) {
+	return newAdminCommand(command, func(ctx context.Context, client *admin.Client, _ []string) (admin.Policy, error) {
 		fields := map[string]string{}
 		for _, name := range names {
 			if flag := flags.Lookup(name); flag.Changed {
@@ -40,7 +39,7 @@ func newPolicySetCommand() *cobra.Command {
 	}, printPolicy)
 }
 
-func printPolicy(output io.Writer, policy topology.Policy) {
+func printPolicy(output io.Writer, policy admin.Policy) {
 	fmt.Fprintf(output, "Playback  %s\nCDN       %s\n", policy.Playback, cmp.Or(policy.CDNURL, "none"))
-	fmt.Fprintf(output, "Reserve   %s\n", cmp.Or(policy.Reserve, topology.ReserveRelay))
+	fmt.Fprintf(output, "Reserve   %s\n", cmp.Or(policy.Reserve, admin.ReserveRelay))
 }

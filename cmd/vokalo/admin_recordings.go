@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/vokalo-live/vokalo/internal/directory/admin"
+	"github.com/vokalo-live/vokalo/client/admin"
 	"github.com/vokalo-live/vokalo/internal/segment"
 )
 
@@ -55,11 +55,10 @@ func newReleaseCommand() *cobra.Command {
 		if command.Flags().Changed("show") {
 			return client.ReleaseShow(ctx, arguments[0], *show)
 		}
-		id, err := segment.ParseSpan(*clip)
-		if err != nil {
+		if _, err := segment.ParseSpan(*clip); err != nil {
 			return admin.Recordings{}, err
 		}
-		return client.ReleaseClip(ctx, arguments[0], id)
+		return client.ReleaseClip(ctx, arguments[0], *clip)
 	}
 	return newAdminCommand(command, release, printRecordings)
 }

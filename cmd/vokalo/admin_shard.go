@@ -8,7 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/vokalo-live/vokalo/internal/directory/admin"
+	"github.com/vokalo-live/vokalo/client/admin"
+	"github.com/vokalo-live/vokalo/internal/directory/adminview"
 )
 
 func newShardCommand() *cobra.Command {
@@ -30,7 +31,7 @@ func newShardCommand() *cobra.Command {
 func printShards(output io.Writer, shards admin.Shards) {
 	fmt.Fprintln(output, "SHARD  GROUPS  FROM EPOCH")
 	initialCount := shards.Count - len(shards.Additions)
-	for shard, groups := range shards.ListGroups() {
+	for shard, groups := range adminview.ParseShards(shards).ListGroups() {
 		firstEpoch := uint32(1)
 		if shard >= initialCount {
 			firstEpoch = shards.Additions[shard-initialCount].FirstEpoch

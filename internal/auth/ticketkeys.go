@@ -151,6 +151,9 @@ func (t TicketKeys) appendTo(keys []*ticketKey) []*ticketKey {
 	return keys
 }
 
+// HasTicketKey is false at a relay that has not reached the directory since it started with an empty disk.
+func (k *Keys) HasTicketKey() bool { return len(k.ticketKeys.listKeys()) > 0 }
+
 // SetTicketKeys makes next the only keys of a relay, at once.
 func (k *Keys) SetTicketKeys(next TicketKeys) {
 	keys, overlap := next.appendTo(nil), min(time.Until(next.ReplacedUntil), hlsTicketLifetime)

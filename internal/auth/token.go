@@ -176,6 +176,9 @@ func (g *Grant) HasEpoch(epoch uint32) bool { return g.Epoch <= epoch && epoch <
 type TokenExtension struct {
 	ExtendedUntil int64  `json:"token_until,omitempty"`   // in Unix seconds, or 0
 	TokenBitrate  uint64 `json:"token_bitrate,omitempty"` // PublishRight.Bitrate
+	// ContinuedEpoch, unless 0, says that the token had expired when the grant was issued. It is the first epoch of the
+	// broadcaster's last grant from before that. The halls refuse the grant if that epoch or a later one has ended.
+	ContinuedEpoch uint32 `json:"continues,omitempty"`
 }
 
 // Headroom is how far a grant's bitrates may exceed those of the broadcast that it replaces, given the stream's audience

@@ -99,6 +99,9 @@ func (n Node) FormatRedacted(role topology.Role) ([]byte, error) {
 	if n.Relay.LaunchToken != "" {
 		n.Relay.LaunchToken = redacted
 	}
+	if n.Origin.Archive.SecretAccessKey != "" {
+		n.Origin.Archive.SecretAccessKey = redacted
+	}
 	if n.Directory.Cloud.Secret != "" {
 		n.Directory.Cloud.Secret = redacted
 	}

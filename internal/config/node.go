@@ -47,7 +47,7 @@ type Relay struct {
 	Tier                 topology.Tier `yaml:"tier,omitempty" help:"central, cloud or edge"`
 	Region               string        `yaml:"region,omitempty" help:"viewers are redirected within their region first"`
 	Hall                 string        `yaml:"hall,omitempty" help:"a or b: the hall in which a central relay stands (default: unknown)"`
-	Rack                 string        `yaml:"rack,omitempty" help:"rack or host whose relays can fail together (default: none)"`
+	Rack                 string        `yaml:"rack,omitempty" help:"rack or host whose relays can fail together (default: the host of advertise)"`
 	SiteMbps             float64       `yaml:"site_mbps,omitempty" help:"outbound rate of the link that all central relays share; give each the same (default: estimated)"`
 	LaunchToken          string        `yaml:"launch_token,omitempty"` // with which a cloud relay gets its certificate
 	PublicListen         string        `yaml:"public_listen,omitempty" help:"listener for clients (default: the port of the public URL, on all addresses)"`
@@ -62,8 +62,8 @@ type Relay struct {
 	WHIPListen           string        `yaml:"whip_listen,omitempty" help:"UDP and TCP listener for the media of WHIP senders, on owned relays only (default: off)"`
 	WHIPHosts            []string      `yaml:"whip_hosts,omitempty" help:"IP addresses or names at which senders reach that listener (default: the host of public_url)"`
 	StopWindow           time.Duration `yaml:"stop_window,omitempty" help:"how long viewers wait for a stock encoder that has stopped cleanly, up to 25s (default 10s)"`
-	FFmpeg               string        `yaml:"ffmpeg,omitempty" help:"path or name of ffmpeg, which gives hot and announced one-rendition streams a ladder (default: no transcoding)"`
-	TranscodeCores       float64       `yaml:"transcode_cores,omitempty" help:"most cores for all transcoding (default: half of the relay's)"`
+	FFmpeg               string        `yaml:"ffmpeg,omitempty" help:"path or name of ffmpeg, which gives hot and announced one-rendition streams a ladder, and makes thumbnails (default: neither)"`
+	TranscodeCores       float64       `yaml:"transcode_cores,omitempty" help:"most cores for all transcoding and thumbnails (default: half of the relay's)"`
 	RequirePlaybackToken bool          `yaml:"require_playback_token,omitempty" help:"set the whole cluster's playback policy to token when this relay starts"`
 	MaxRequestRate       int           `yaml:"max_request_rate,omitempty" help:"requests per second from one address (default 20000)"`
 	CDNSecret            string        `yaml:"cdn_secret,omitempty"` // which the CDN must send with every pull; see docs/cdn.md
@@ -74,6 +74,19 @@ type Origin struct {
 	Hall      string        `yaml:"hall,omitempty" help:"a or b"`
 	Shard     int           `yaml:"shard,omitempty" help:"index of the shard, from 0"`
 	Retention time.Duration `yaml:"retention,omitempty" help:"delete segments older than this, such as 30d (default: keep everything)"`
+	Archive   Archive       `yaml:"archive,omitempty"`
+}
+
+// Archive names the S3-compatible storage to which an origin moves recordings. It is off while Bucket is empty.
+type Archive struct {
+	Bucket   string `yaml:"bucket,omitempty" help:"bucket to which recordings move (default: no archive)"`
+	Endpoint string `yaml:"endpoint,omitempty" help:"URL of the S3-compatible storage"`
+	Region   string `yaml:"region,omitempty" help:"region of the bucket (default us-east-1)"`
+	// The credentials have no flags, which other users of the host could read.
+	AccessKeyID     string `yaml:"access_key_id,omitempty"`
+	SecretAccessKey string `yaml:"secret_access_key,omitempty"`
+
+	LocalRetention time.Duration `yaml:"local_retention,omitempty" help:"time on the hall's own disk (default 1h)"`
 }
 
 // Directory holds a replica's settings. Its Advertise must be one of Replicas.
@@ -130,12 +143,24 @@ func (n *Node) Describe(role topology.Role) topology.Node {
 		node.Hall, node.Shard = n.Origin.Hall, n.Origin.Shard
 	} else {
 		node.Tier, node.Region, node.PublicURL = n.Relay.Tier, n.Relay.Region, n.Relay.PublicURL
-		node.Hall, node.Rack = n.Relay.Hall, n.Relay.Rack
+		node.Hall, node.Rack = n.Relay.Hall, n.getRack()
 		node.ResumeURL, _ = n.Relay.GetResumeEndpoint()
 		node.RequiresPlaybackToken = n.Relay.RequirePlaybackToken
+		node.HasFFmpeg = n.Relay.FFmpeg != ""
 	}
 	return node
 }
+
+// getRack defaults to the advertised host, except in a local cluster, where that tells no two relays apart.
+func (n *Node) getRack() string {
+	host, _, _ := net.SplitHostPort(n.Advertise)
+	if n.Relay.Rack != "" || isLoopback(host) {
+		return n.Relay.Rack
+	}
+	return host
+}
+
+func isLoopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
 
 // GetAdminURL returns the base URL at which operators reach a replica's admin listener, or "" if they cannot from another machine.
 func (n *Node) GetAdminURL() string {
@@ -143,7 +168,6 @@ func (n *Node) GetAdminURL() string {
 	if n.Directory.AdminURL != "" || err != nil {
 		return strings.TrimRight(n.Directory.AdminURL, "/")
 	}
-	isLoopback := func(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
 	if advertised, _, _ := net.SplitHostPort(n.Advertise); host == "" || net.ParseIP(host).IsUnspecified() {
 		host = advertised
 	} else if isLoopback(host) && !isLoopback(advertised) {

@@ -131,6 +131,7 @@ func (n *Node) validate(role topology.Role) []problem {
 		v.checkChoice("origin.hall", n.Origin.Hall, topology.Halls[:]...)
 		v.require(n.Origin.Shard >= 0 && n.Origin.Shard < topology.MaxShardCount, "origin.shard", "expected 0 to %d, got %d", topology.MaxShardCount-1, n.Origin.Shard)
 		v.require(n.Origin.Retention >= 0, "origin.retention", "expected a positive duration, or 0 to keep everything, got %v", n.Origin.Retention)
+		v.checkArchive(n.Origin)
 	case topology.RoleDirectory:
 		v.require(n.Advertise == "" || slices.Contains(n.Replicas, n.Advertise), "advertise", "expected one of replicas %q, got %q", n.Replicas, n.Advertise)
 		v.checkDirectory(n.Directory)

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/vokalo-live/vokalo/client/admin"
 	"github.com/vokalo-live/vokalo/internal/auth"
-	"github.com/vokalo-live/vokalo/internal/directory/admin"
 )
 
 // moderatorRoutes matches the changes that auth.ScopeModerate permits.

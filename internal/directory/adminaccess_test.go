@@ -14,10 +14,14 @@ import (
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
-// listAdminRequests returns the method and a path of each route of adminapi.go, for the stream "shop".
+// listAdminRequests returns the method and a path of each route of the admin API, for the stream "shop".
 func listAdminRequests(t *testing.T) (requests []string) {
-	source, err := os.ReadFile("adminapi.go")
-	requireNoError(t, err)
+	var source []byte
+	for _, name := range []string{"adminapi.go", "adminexperience.go"} {
+		text, err := os.ReadFile(name)
+		requireNoError(t, err)
+		source = append(source, text...)
+	}
 	for _, match := range regexp.MustCompile(`"([A-Z]+ /v1/[^"]+)"`).FindAllStringSubmatch(string(source), -1) {
 		request := strings.ReplaceAll(match[1], "{name}", "shop")
 		requests = append(requests, regexp.MustCompile(`\{\w+\}`).ReplaceAllString(request, "1"))

@@ -12,10 +12,11 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/directory/admin"
+	"github.com/vokalo-live/vokalo/client/admin"
 	"github.com/vokalo-live/vokalo/internal/directory/health"
 	"github.com/vokalo-live/vokalo/internal/directory/replica"
 	"github.com/vokalo-live/vokalo/internal/directory/state"
+	"github.com/vokalo-live/vokalo/internal/httpserver/routing"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/web/dashboard"
 )
@@ -28,9 +29,12 @@ const (
 
 // serveAdmin runs the admin listener until ctx ends.
 func (s *server) serveAdmin(ctx context.Context) error {
-	mux, routes := http.NewServeMux(), s.newLeaderAdminHandler()
+	mux, routes := routing.NewMux("admin", s.logger), s.newLeaderAdminHandler()
 	mux.Handle("GET /v1/replica", s.requireAdminToken(http.HandlerFunc(s.serveReplicaStatus)))
 	mux.Handle("/v1/", s.requireAdminToken(requireDefinedInput(routes, s.addRequestID(s.forwardToLeader(routes)))))
+	s.addExperienceRoutes(mux, func(local http.Handler) http.Handler {
+		return s.requireAdminToken(s.forwardToPeer(s.findExperienceHolder, local))
+	})
 	mux.Handle("/", dashboard.NewHandler())
 	return s.serveOperators(ctx, allowOtherOrigins(mux))
 }
@@ -54,8 +58,13 @@ func allowOtherOrigins(handler http.Handler) http.Handler {
 
 // forwardToLeader proxies to the leader's mutual-TLS listener, which never forwards again, or else calls local.
 func (s *server) forwardToLeader(local http.Handler) http.Handler {
+	return s.forwardToPeer(s.findOtherLeader, local)
+}
+
+// forwardToPeer proxies to the replica at the result of findAddress, or calls local if that is "".
+func (s *server) forwardToPeer(findAddress func() string, local http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		address := s.findOtherLeader()
+		address := findAddress()
 		if address == "" {
 			local.ServeHTTP(writer, request)
 			return
@@ -66,7 +75,7 @@ func (s *server) forwardToLeader(local http.Handler) http.Handler {
 			Transport: s.peerClient.Transport,
 			ErrorLog:  slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
 			ErrorHandler: func(writer http.ResponseWriter, _ *http.Request, err error) {
-				writeError(writer, fmt.Errorf("forward to the leader %s: %w", target.Host, err))
+				writeError(writer, fmt.Errorf("forward to the replica %s: %w", target.Host, err))
 			},
 		}
 		proxy.ServeHTTP(writer, request)
@@ -76,7 +85,7 @@ func (s *server) forwardToLeader(local http.Handler) http.Handler {
 // newLeaderAdminHandler returns the endpoints that only the leader answers. Reads first confirm the leadership, so a
 // deposed leader never reports stale state.
 func (s *server) newLeaderAdminHandler() *http.ServeMux {
-	mux := http.NewServeMux()
+	mux := routing.NewMux("admin", s.logger)
 	for pattern, handle := range map[string]adminHandler{
 		"GET /v1/request-id":                   (*term).serveRequestID,
 		"GET /v1/status":                       (*term).serveStatus,
@@ -129,7 +138,7 @@ func (s *server) newLeaderAdminHandler() *http.ServeMux {
 			writeJSON(writer, http.StatusOK, reply)
 		})
 	}
-	return mux
+	return mux.ServeMux
 }
 
 // writeLeaderError adds the replicas' problems if err is due to the lack of a leader.

@@ -3,13 +3,14 @@ package directory
 import (
 	"net/http"
 
+	"github.com/vokalo-live/vokalo/internal/directory/adminview"
 	"github.com/vokalo-live/vokalo/internal/directory/state"
 )
 
 func (t *term) servePolicy(*http.Request) (any, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.state.Policy, nil
+	return adminview.DescribePolicy(t.state.Policy), nil
 }
 
 func (t *term) servePolicyChange(request *http.Request) (any, error) {

@@ -8,7 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/directory/admin"
+	"github.com/vokalo-live/vokalo/client/admin"
+	"github.com/vokalo-live/vokalo/internal/directory/adminview"
 	"github.com/vokalo-live/vokalo/internal/directory/state"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
@@ -72,7 +73,8 @@ func (t *term) describeNode(node *state.Node, slotCount int) admin.Node {
 			DeliveryDelaySeconds: report.DeliveryDelay.Seconds(), AckBacklog: report.AckBacklog,
 			Repairing: report.Repairing && topology.FindFault(report.Faults, topology.FaultPeerUnreachable) == nil, DiskFreeBytes: report.DiskFree,
 			UnmovableViewerCount: report.UnmovableViewers,
-			Faults:               report.Faults, ClockOffsetSeconds: session.Clock.GetOffsetSeconds(time.Now(), now),
+			Faults:               adminview.DescribeFaults(report.Faults),
+			ClockOffsetSeconds:   session.Clock.GetOffsetSeconds(time.Now(), now),
 		}
 	}
 	return described

@@ -9,7 +9,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/directory/admin"
+	"github.com/vokalo-live/vokalo/client/admin"
 	"github.com/vokalo-live/vokalo/internal/directory/state"
 	"github.com/vokalo-live/vokalo/internal/relay/replay"
 	"github.com/vokalo-live/vokalo/internal/segment"
@@ -120,7 +120,7 @@ func (t *term) serveRecordings(request *http.Request) (any, error) {
 	reply.KeptShows = append([]uint32{}, listShows(orders.KeptShows)...)
 	reply.DeletedShows = append([]uint32{}, listShows(orders.DeletedShows)...)
 	for _, clip := range orders.Clips {
-		reply.Clips = append(reply.Clips, admin.Clip{ID: clip.Span, Show: clip.Show})
+		reply.Clips = append(reply.Clips, admin.Clip{ID: clip.Span.String(), Show: clip.Show})
 	}
 	return reply, err
 }
@@ -138,7 +138,13 @@ func (t *term) findShow(
 	if err != nil {
 		return topology.Recording{}, err
 	}
-	show, err := t.newCatalog().FindShow(request.Context(), request.PathValue("name"), uint32(id))
+	name := request.PathValue("name")
+	show, isEnded, err := t.newCatalog().FindShow(request.Context(), name, uint32(id))
+	if isEnded { // the halls report that within reportTimeout
+		err = t.pollState(request.Context(), time.Now(), func(waited time.Duration) bool {
+			return t.state.GetGrantedShow(name) != show.Show || waited >= reportTimeout
+		})
+	}
 	if err = convertCatalogError(err); errors.Is(err, state.ErrNotFound) {
 		for _, known := range listKnown(orders) {
 			if known.Show == uint32(id) {
@@ -205,7 +211,7 @@ func (t *term) serveClipCreation(request *http.Request) (any, error) {
 	if err == nil {
 		err = t.orderRecording(request, state.KeepClip, clip.Recording)
 	}
-	return admin.Clip{ID: clip.Span, Show: clip.Show, Start: clip.Start, End: clip.End}, err
+	return admin.Clip{ID: clip.Span.String(), Show: clip.Show, Start: clip.Start, End: clip.End}, err
 }
 
 func checkClipRequest(r *admin.ClipRequest) error {

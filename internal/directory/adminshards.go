@@ -4,14 +4,15 @@ import (
 	"fmt"
 	"net/http"
 
-	"github.com/vokalo-live/vokalo/internal/directory/admin"
+	"github.com/vokalo-live/vokalo/client/admin"
+	"github.com/vokalo-live/vokalo/internal/directory/adminview"
 	"github.com/vokalo-live/vokalo/internal/directory/state"
 )
 
 func (t *term) serveShards(*http.Request) (any, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return admin.Shards{ShardTable: t.state.GetUsableShardTable(), TargetCount: t.state.GetTargetShardCount()}, nil
+	return adminview.DescribeShards(t.state.GetUsableShardTable(), t.state.GetTargetShardCount()), nil
 }
 
 func (t *term) serveShardGrowth(request *http.Request) (any, error) {

@@ -11,7 +11,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/directory/admin"
+	"github.com/vokalo-live/vokalo/client/admin"
 	"github.com/vokalo-live/vokalo/internal/directory/leader"
 	"github.com/vokalo-live/vokalo/internal/directory/protocol"
 	"github.com/vokalo-live/vokalo/internal/directory/scan"
@@ -105,6 +105,10 @@ func (t *term) serveStreamList(request *http.Request) (any, error) {
 	if order := query.Get("order"); byViewers && after != "" || !byViewers && order != "" && order != "name" {
 		return nil, fmt.Errorf("%w: order is %q, expected name, or viewers without after", state.ErrInvalid, order)
 	}
+	holders := cmp.Or(query.Get("holders"), "true")
+	if holders != "true" && holders != "false" {
+		return nil, fmt.Errorf("%w: holders is %.40q, expected true or false", state.ErrInvalid, holders)
+	}
 	if err := checkStreamRecords(t); err != nil {
 		return nil, err
 	}
@@ -144,6 +148,9 @@ func (t *term) serveStreamList(request *http.Request) (any, error) {
 			excess, excessAt = t.findViewerExcess(now), now
 		}
 		page.Streams[index] = t.describeStream(rows[index].name, &originless, excess)
+		if holders == "true" {
+			page.Streams[index].Holders = t.listHolders(rows[index].name)
+		}
 	}
 	return page, nil
 }
@@ -165,6 +172,7 @@ func (t *term) serveStream(request *http.Request) (any, error) {
 		return nil, fmt.Errorf("%w: stream %q", state.ErrNotFound, name)
 	}
 	stream := t.describeStream(name, new(t.findOriginlessShards(now)), t.findViewerExcess(now))
+	stream.Holders = t.listHolders(name)
 	stream.Ingest, stream.Events = t.describeIngest(name, now), events
 	stream.Incidents = incidents[:min(len(incidents), maxStreamIncidentCount)]
 	return stream, nil
@@ -196,12 +204,18 @@ func (t *term) describeStream(name string, originless *shardSet, excess leader.V
 	if record.RevokedAt != 0 {
 		stream.RevokedAt = time.Unix(record.RevokedAt, 0).UTC()
 	}
-	for _, slot := range slices.Concat(t.state.Groups[group][:], t.state.HotStreams[name]) {
+	return stream
+}
+
+func (t *term) listHolders(name string) []admin.Holder {
+	slots := slices.Concat(t.state.Groups[topology.GetGroup(name)][:], t.state.HotStreams[name])
+	holders := make([]admin.Holder, 0, len(slots))
+	for _, slot := range slots {
 		if slot.Holder != "" {
-			stream.Holders = append(stream.Holders, admin.Holder{Slot: slot.ID, Node: slot.Holder, Token: slot.Token})
+			holders = append(holders, admin.Holder{Slot: slot.ID, Node: slot.Holder, Token: slot.Token})
 		}
 	}
-	return stream
+	return holders
 }
 
 // visitStreamReports calls visit for each relay whose current report names the stream.

@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -19,6 +20,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/config"
@@ -28,6 +30,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/directory/replica"
 	"github.com/vokalo-live/vokalo/internal/directory/state"
 	"github.com/vokalo-live/vokalo/internal/directory/webhook"
+	"github.com/vokalo-live/vokalo/internal/experience"
 	"github.com/vokalo-live/vokalo/internal/httpserver"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
@@ -55,8 +58,11 @@ type server struct {
 	peers             peerTable
 	journal           *health.Journal
 	sharedKeyUsers    sharedKeyUsers
+	experience        experience.Table
 	callers           callerSet
-	medianClockOffset atomic.Int64 // a time.Duration; see followClusterClock
+	work              *workQueue
+	sellerCalls       *semaphore.Weighted // of maxSellerCallCount
+	medianClockOffset atomic.Int64        // a time.Duration; see followClusterClock
 
 	// mutex guards state and the soft state of every term. Only the Raft goroutine modifies state.
 	mutex timedMutex
@@ -105,7 +111,9 @@ func Run(ctx context.Context, settings config.Node, logger *slog.Logger, registe
 		return err
 	}
 	s := &server{settings: settings, keys: keys, logger: logger, peerClient: protocol.NewHTTPClient(keys), state: state.New()}
-	s.callers.heardAt = map[string]time.Time{}
+	s.callers.byName = map[string]*caller{}
+	s.work = newWorkQueue(max(runtime.GOMAXPROCS(0)-1, 1)) // leaves a core to Raft and the connections
+	s.sellerCalls = semaphore.NewWeighted(maxSellerCallCount)
 	s.journal = health.NewJournal(rand.Uint64())
 	defer s.peerClient.CloseIdleConnections()
 	if s.cloud, err = newProvider(settings.Directory.Cloud, keys.SignLaunchToken); err != nil {
@@ -143,9 +151,7 @@ func Run(ctx context.Context, settings config.Node, logger *slog.Logger, registe
 	group.Go(func() error { s.runJournalWriter(ctx, savedJournal); return nil })
 	peerContext, closePeerConnections := context.WithCancel(context.WithoutCancel(ctx)) // outlasts ctx for RecordStop
 	defer closePeerConnections()
-	group.Go(func() error {
-		return serveHTTP(peerContext, "listen", settings.Listen, trackConnections(s.newNodeServer()))
-	})
+	group.Go(func() error { return s.serveNodes(peerContext) })
 	if settings.Directory.AdminListen != "" {
 		group.Go(func() error { return s.serveAdmin(ctx) })
 	}
@@ -191,6 +197,16 @@ func (s *server) runReplica(ctx context.Context) error {
 	})
 }
 
+// serveNodes runs the mutual-TLS listener until ctx ends.
+func (s *server) serveNodes(ctx context.Context) error {
+	listener, err := net.Listen("tcp", s.settings.Listen)
+	if err != nil {
+		return fmt.Errorf("listen: %w", err)
+	}
+	httpServer := trackConnections(s.newNodeServer())
+	return serveHTTP(ctx, "listen", queueHandshakes(listener, httpServer.TLSConfig, s.work), httpServer)
+}
+
 func (s *server) newNodeServer() *http.Server {
 	tlsConfig := s.keys.NewServerConfig()
 	tlsConfig.ClientAuth = tls.VerifyClientCertIfGiven // for protocol.PathEnroll; every other endpoint requires a role
@@ -201,12 +217,8 @@ func (s *server) newNodeServer() *http.Server {
 	}
 }
 
-// serveHTTP runs httpServer on address until ctx ends. key names the setting in errors.
-func serveHTTP(ctx context.Context, key, address string, httpServer *http.Server) error {
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		return fmt.Errorf("%s: %w", key, err)
-	}
+// serveHTTP runs httpServer on listener until ctx ends. key names the setting in errors.
+func serveHTTP(ctx context.Context, key string, listener net.Listener, httpServer *http.Server) (err error) {
 	defer httpServer.Close()
 	defer context.AfterFunc(ctx, func() { httpServer.Close() })()
 	if httpServer.TLSConfig == nil {
@@ -235,8 +247,8 @@ func (s *server) Apply(data []byte) (any, error) {
 	return result, nil
 }
 
-// EncodeSnapshot implements replica.StateMachine. It needs no lock, because it runs in the only writer's goroutine.
-func (s *server) EncodeSnapshot() ([]byte, error) { return s.state.EncodeSnapshot() }
+// CaptureSnapshot implements replica.StateMachine. It needs no lock, because it runs in the only writer's goroutine.
+func (s *server) CaptureSnapshot() func() ([]byte, error) { return s.state.CaptureSnapshot() }
 
 // RestoreSnapshot implements replica.StateMachine.
 func (s *server) RestoreSnapshot(data []byte) error {

@@ -12,11 +12,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vokalo-live/vokalo/client/admin"
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/config"
 	"github.com/vokalo-live/vokalo/internal/directory"
-	"github.com/vokalo-live/vokalo/internal/directory/admin"
 	"github.com/vokalo-live/vokalo/internal/directory/agent"
+	"github.com/vokalo-live/vokalo/internal/directory/protocol"
 	"github.com/vokalo-live/vokalo/internal/lab/cluster/network"
 	"github.com/vokalo-live/vokalo/internal/testutil"
 	"github.com/vokalo-live/vokalo/internal/topology"
@@ -204,12 +205,13 @@ func (c *testCluster) waitUntilCaughtUp() {
 // testNode is the agent of a relay or an origin.
 type testNode struct {
 	*agent.Agent
-	keys         *auth.Keys
-	publishToken string
-	settings     config.Node
-	report       atomic.Pointer[topology.Report]
-	runError     chan error
-	stop         func()
+	keys          *auth.Keys
+	publishToken  string
+	acceptsRanges bool // as the Go publisher does
+	settings      config.Node
+	report        atomic.Pointer[topology.Report]
+	runError      chan error
+	stop          func()
 }
 
 func (c *testCluster) describeRelay(id string, tier topology.Tier) config.Node {
@@ -285,7 +287,9 @@ func (n *testNode) countSlots(holder string) (count int) {
 }
 
 func (n *testNode) openEpoch(ctx context.Context, keys *auth.Keys, stream string) (uint32, error) {
-	encoded, err := n.OpenBroadcast(ctx, stream, n.publishToken)
+	request := protocol.NewOpenRequest(stream, n.publishToken)
+	request.AcceptsRange = n.acceptsRanges
+	encoded, err := n.RequestGrant(ctx, request)
 	if err != nil {
 		return 0, err
 	}

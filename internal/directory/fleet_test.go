@@ -32,7 +32,8 @@ const (
 	edgeStreamCount    = 300
 	edgeViewerCount    = 6500
 	fleetPhaseDuration = 20 * time.Second
-	// The surge opens this share of the streams within fleetPhaseDuration. Otherwise sellers reconnect at openRate a second.
+	// The surge opens this share of the streams within fleetPhaseDuration. Otherwise sellers reconnect at openRate
+	// a second.
 	surgeShare = 0.4
 	openRate   = 100
 )
@@ -59,17 +60,18 @@ func BenchmarkFleet(b *testing.B) {
 	var expiredCount atomic.Int64
 	startTask(b, func(ctx context.Context) { f.countExpiredLeases(ctx, &expiredCount) })
 	for b.Loop() {
-		f.measurePhase("surge", func() []time.Duration { return f.openStreams(surgeStart, len(f.streams), fleetPhaseDuration) })
+		f.measurePhase("surge", surgeStart, len(f.streams))
 		reopenCount := int(openRate * fleetPhaseDuration.Seconds() * *fleetScale)
-		f.measurePhase("steady", func() []time.Duration { return f.openStreams(0, reopenCount, fleetPhaseDuration) })
+		f.measurePhase("steady", 0, reopenCount)
 
 		killedAt := time.Now()
 		f.findLeader().kill()
 		f.cluster.getStatus()
 		fmt.Printf("a new leader answers after %.1f s\n", time.Since(killedAt).Seconds())
-		f.measurePhase("new leader", func() []time.Duration { return f.openStreams(0, reopenCount, fleetPhaseDuration) })
+		f.measurePhase("new leader", 0, reopenCount)
 		if count := f.cluster.getStatus().StreamCount; count != len(f.streams) || expiredCount.Load() > 0 {
-			b.Errorf("the new leader has %d of %d streams, and %d leases have expired", count, len(f.streams), expiredCount.Load())
+			b.Errorf("the new leader has %d of %d streams, and %d leases have expired",
+				count, len(f.streams), expiredCount.Load())
 		}
 		f.findLeader().kill()
 	}
@@ -83,11 +85,10 @@ func startFleet(b *testing.B) *fleet {
 	}
 	f.epochs = make([]atomic.Uint32, len(f.streams))
 	f.cluster = startCluster(b, fleetReplicaCount, config.Directory{ShardCount: f.shardCount})
-	f.cluster.addresses = nil // the agents bypass the proxies, which would triple their file descriptors
-	for _, replica := range f.cluster.replicas {
-		replica.stop()
-		f.processes = append(f.processes, startReplicaProcess(b, replica))
-		f.cluster.addresses = append(f.cluster.addresses, *replica.nodeProxy.target.Load())
+	f.processes = f.cluster.startReplicaProcesses(b)
+	for _, process := range f.processes {
+		process.startProfile("start")
+		defer process.endProfile()
 	}
 	for shard := range f.shardCount {
 		for _, hall := range topology.Halls {
@@ -151,7 +152,8 @@ func (f *fleet) selectStreams(isSelected func(index int) bool) (indexes []int) {
 }
 
 func (f *fleet) startOrigin(hall string, shard int) {
-	indexes := f.selectStreams(func(index int) bool { return topology.GetShard(f.streams[index], f.shardCount) == shard })
+	isInShard := func(index int) bool { return topology.GetShard(f.streams[index], f.shardCount) == shard }
+	indexes := f.selectStreams(isInShard)
 	settings := f.cluster.describeRelay(fmt.Sprint("origin-", hall, shard), "")
 	settings.Origin = config.Origin{Hall: hall, Shard: shard}
 	var stored topology.CheckpointID
@@ -203,7 +205,8 @@ func (f *fleet) startRelay(relayIndex int) {
 					stream.Viewers = 1 + rand.N(7)
 				case isGateway(index):
 					stream.Ingest = &topology.IngestReport{
-						Epoch: f.epochs[index].Load(), Kbps: 4000 + rand.Uint32N(300), FrameRate: 30, KeyframeIntervalMillis: 1000,
+						Epoch: f.epochs[index].Load(), Kbps: 4000 + rand.Uint32N(300),
+						FrameRate: 30, KeyframeIntervalMillis: 1000,
 					}
 				default:
 					stream.ParentRate = float64(50_000 + rand.N(1000))
@@ -213,11 +216,13 @@ func (f *fleet) startRelay(relayIndex int) {
 		return report
 	})
 	if tier == topology.TierCentral {
+		node.acceptsRanges = true
 		f.gateways = append(f.gateways, node)
 	}
 }
 
-// openStreams opens the streams from first to end at an even rate, and returns the delay of each. It retries as a seller does.
+// openStreams opens the streams from first to end at an even rate, and returns the delay of each. It retries as a
+// seller does.
 func (f *fleet) openStreams(first, end int, duration time.Duration) []time.Duration {
 	var running sync.WaitGroup
 	delays, start := make([]time.Duration, end-first), time.Now()
@@ -246,11 +251,11 @@ func findPercentile99(delays []time.Duration) time.Duration {
 	return delays[len(delays)*99/100]
 }
 
-// measurePhase calls openStreams beside a dashboard's requests, and checks the limits.
-func (f *fleet) measurePhase(name string, openStreams func() []time.Duration) {
+// measurePhase opens the streams from first to end beside a dashboard's requests, and checks the limits.
+func (f *fleet) measurePhase(name string, first, end int) {
 	var statusDelays []time.Duration
 	leader := f.findLeader()
-	before := leader.readUsage()
+	before := leader.startProfile(name)
 	stopDashboard := startTask(f.b, func(ctx context.Context) {
 		for ; ctx.Err() == nil; time.Sleep(time.Second) {
 			start := time.Now()
@@ -260,17 +265,19 @@ func (f *fleet) measurePhase(name string, openStreams func() []time.Duration) {
 			statusDelays = append(statusDelays, time.Since(start))
 		}
 	})
-	openDelay := findPercentile99(openStreams())
+	openDelay := findPercentile99(f.openStreams(first, end, fleetPhaseDuration))
 	stopDashboard()
-	after := leader.readUsage()
+	after := leader.endProfile()
 	seconds := after.ReadAt.Sub(before.ReadAt).Seconds()
 	mutexShare := (after.MutexHolds["held-s"] - before.MutexHolds["held-s"]) / seconds
 	coreCount, statusDelay := (after.CPUTime-before.CPUTime).Seconds()/seconds, findPercentile99(statusDelays)
 	liveCount := f.countLiveNodes()
-	fmt.Printf("%-10s mutex held %.0f%%, %.2f cores, %.2f GB, p99 of status %.3f s and of open %.3f s, %d of %d nodes live\n",
+	fmt.Printf("%-10s mutex held %.0f%%, %.2f cores, %.2f GB, p99 of status %.3f s and of open %.3f s, "+
+		"%d of %d nodes live\n",
 		name, 100*mutexShare, coreCount, float64(after.MaxResidentSize)/1e9, statusDelay.Seconds(), openDelay.Seconds(),
 		liveCount, f.countNodes())
-	isWithinResources := mutexShare < maxMutexShare && coreCount < maxLeaderCores && after.MaxResidentSize < maxLeaderMemory
+	isWithinResources := mutexShare < maxMutexShare && coreCount < maxLeaderCores &&
+		after.MaxResidentSize < maxLeaderMemory
 	isResponsive := statusDelay < maxStatusDelay && openDelay < maxOpenDelay
 	if !isWithinResources || !isResponsive || liveCount != f.countNodes() || f.findLeader() != leader {
 		f.b.Errorf("%s misses a limit, or the leader has changed", name)

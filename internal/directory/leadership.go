@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/vokalo-live/vokalo/client/admin"
 	"github.com/vokalo-live/vokalo/internal/auth"
-	"github.com/vokalo-live/vokalo/internal/directory/admin"
 	"github.com/vokalo-live/vokalo/internal/directory/leader"
 )
 
@@ -49,27 +49,46 @@ func (s *server) endDeposedTerm() {
 }
 
 // callerSet has the nodes that have called this replica within callerWindow. They call a follower only while the
-// leader does not answer.
+// leader does not answer. A node whose call is still queued counts too: a slow leader is not an unreachable one.
 type callerSet struct {
-	mutex   sync.Mutex
-	heardAt map[string]time.Time
+	mutex  sync.Mutex
+	byName map[string]*caller
+}
+
+type caller struct {
+	heardAt      time.Time
+	pendingCount int
 }
 
 func (c *callerSet) recordCalls(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		name := cmp.Or(auth.GetPeer(request.TLS).NodeID, request.RemoteAddr)
-		c.mutex.Lock()
-		c.heardAt[name] = time.Now()
-		c.mutex.Unlock()
+		c.addPendingCalls(name, 1)
+		defer c.addPendingCalls(name, -1)
 		handler.ServeHTTP(writer, request)
 	})
+}
+
+func (c *callerSet) addPendingCalls(name string, count int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	known := c.byName[name]
+	if known == nil {
+		known = new(caller)
+		c.byName[name] = known
+	}
+	known.heardAt = time.Now()
+	known.pendingCount += count
 }
 
 func (c *callerSet) countCallers() int {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	maps.DeleteFunc(c.heardAt, func(_ string, heardAt time.Time) bool { return time.Since(heardAt) > callerWindow })
-	return len(c.heardAt)
+	oldest := time.Now().Add(-callerWindow)
+	maps.DeleteFunc(c.byName, func(_ string, known *caller) bool {
+		return known.pendingCount == 0 && known.heardAt.Before(oldest)
+	})
+	return len(c.byName)
 }
 
 // findBetterLeader returns the index of a replica that over twice as many nodes call as call this one, or -1.

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/cue"
 	"github.com/vokalo-live/vokalo/internal/directory/leader"
 	"github.com/vokalo-live/vokalo/internal/directory/protocol"
+	"github.com/vokalo-live/vokalo/internal/directory/replica"
 	"github.com/vokalo-live/vokalo/internal/directory/state"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
@@ -30,17 +32,15 @@ func (s *server) newNodeHandler() http.Handler {
 	mux.Handle("POST "+pathJournalEntries, s.requireRole(http.HandlerFunc(s.serveJournalEntries), topology.RoleDirectory))
 	routes := s.newLeaderAdminHandler()
 	mux.Handle("/v1/", s.requireRole(s.requireAdminToken(requireDefinedInput(routes, routes)), topology.RoleDirectory))
-	mux.Handle("POST "+protocol.PathHeartbeat,
-		s.requireRole(s.callers.recordCalls(adaptNodeCall(s, (*term).handleHeartbeat)), topology.RoleRelay, topology.RoleOrigin))
-	var sellerCalls callGate
-	for path, handler := range map[string]http.Handler{
-		protocol.PathOpen:       adaptSellerCall(s, &sellerCalls, (*term).handleOpen),
-		protocol.PathRenew:      adaptSellerCall(s, &sellerCalls, (*term).handleRenew),
-		protocol.PathCheckToken: adaptSellerCall(s, &sellerCalls, (*term).handleTokenCheck),
-	} {
-		mux.Handle("POST "+path, s.requireRole(handler, topology.RoleRelay))
+	heartbeats := s.callers.recordCalls(s.newLeaderHandler((*term).serveHeartbeat))
+	mux.Handle("POST "+protocol.PathHeartbeat, s.requireRole(heartbeats, topology.RoleRelay, topology.RoleOrigin))
+	for path := range sellerPlanners {
+		mux.Handle("POST "+path, s.requireRole(s.newSingleCallHandler(path), topology.RoleRelay))
 	}
+	mux.Handle("POST "+protocol.PathBatch, s.requireRole(adaptNodeCall(s, (*term).handleBatch), topology.RoleRelay))
 	mux.Handle("POST "+protocol.PathDrain, s.requireRole(adaptNodeCall(s, (*term).handleDrain), topology.RoleRelay))
+	mux.Handle("POST "+protocol.PathExperience, s.requireRole(http.HandlerFunc(s.receiveExperience), topology.RoleRelay))
+	s.addExperienceRoutes(mux, func(local http.Handler) http.Handler { return s.requireRole(local, topology.RoleDirectory) })
 	mux.HandleFunc("POST "+protocol.PathEnroll, s.serveEnroll)
 	return mux
 }
@@ -89,20 +89,33 @@ func getStatusCode(err error) int {
 func adaptNodeCall[Request any](
 	s *server, handle func(*term, context.Context, auth.Identity, *Request) (any, error),
 ) http.Handler {
+	return s.newLeaderHandler(func(t *term, ctx context.Context, peer auth.Identity, body []byte) ([]byte, error) {
+		var request Request
+		if err := protocol.ParseRequest(body, &request); err != nil {
+			return nil, fmt.Errorf("%w: %w", state.ErrInvalid, err)
+		}
+		reply, err := handle(t, ctx, peer, &request)
+		if err != nil {
+			return nil, err
+		}
+		return protocol.EncodeBody(reply)
+	})
+}
+
+// newLeaderHandler answers with the body that serve returns for a request's, or names the leader.
+func (s *server) newLeaderHandler(
+	serve func(*term, context.Context, auth.Identity, []byte) ([]byte, error),
+) http.Handler {
 	call := func(request *http.Request) ([]byte, error) {
 		current, err := s.getTerm()
 		if err != nil {
 			return nil, err
 		}
-		var decoded Request
-		if err := protocol.DecodeBody(request.Body, &decoded); err != nil {
+		body, err := protocol.ReadBody(request.Body)
+		if err != nil {
 			return nil, fmt.Errorf("%w: %w", state.ErrInvalid, err)
 		}
-		reply, err := handle(current, request.Context(), auth.GetPeer(request.TLS), &decoded)
-		if err != nil {
-			return nil, err
-		}
-		return protocol.EncodeBody(reply)
+		return serve(current, request.Context(), auth.GetPeer(request.TLS), body)
 	}
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		body, err := call(request)
@@ -118,48 +131,18 @@ func adaptNodeCall[Request any](
 	})
 }
 
-func (t *term) handleOpen(ctx context.Context, peer auth.Identity, request *protocol.OpenRequest) (any, error) {
-	issuedAt, extension, err := t.authorizeOpen(peer, request)
-	if err != nil {
-		return nil, err
-	}
-	if err := t.checkAuthority(); err != nil {
-		return nil, err
-	}
-	open := &state.Open{Stream: request.Stream, TokenIssuedAt: issuedAt, NamesShow: true}
-	t.mutex.Lock()
-	open.EpochCount = t.tracker.SelectEpochCount(t.state, request, t.getElapsed())
-	t.mutex.Unlock()
-	result, err := t.commit(ctx, state.Command{Open: open})
-	if err != nil {
-		return nil, err
-	}
-	t.metrics.opens.Inc()
-	grant := auth.Grant{
-		Stream: request.Stream, Epoch: result.Epoch, LaterEpochCount: result.LastEpoch - result.Epoch,
-		Show: result.Show, TokenExtension: extension,
-	}
-	grant.TokenBitrate = auth.PeekPublishRight(request.Token).Bitrate
-	return t.signGrant(grant, false)
-}
+var errBusy = fmt.Errorf("%w: the leader is short of CPU time", state.ErrUnavailable)
 
-func (t *term) handleRenew(_ context.Context, _ auth.Identity, request *protocol.RenewRequest) (any, error) {
-	grant, err := t.keys.VerifyGrant(request.Grant)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", state.ErrInvalid, err)
+// acquireSlot also fails if t has ended during the wait.
+func (t *term) acquireSlot(ctx context.Context, slot *workSlot) error {
+	if slot.acquire(ctx) != nil {
+		return errBusy
 	}
-	return t.signGrant(grant, true)
-}
-
-func (t *term) signGrant(grant auth.Grant, isRenewal bool) (protocol.OpenReply, error) {
-	t.mutex.Lock()
-	t.tracker.FillGrant(t.state, &grant, t.getElapsed())
-	if isRenewal {
-		t.tracker.ClaimHeadroom(grant, t.getElapsed())
+	if current, _ := t.getTerm(); current != t {
+		slot.release()
+		return replica.ErrNotLeader
 	}
-	t.mutex.Unlock()
-	signed, err := t.keys.SignGrant(grant)
-	return protocol.OpenReply{Grant: signed}, err
+	return nil
 }
 
 func (t *term) handleDrain(ctx context.Context, peer auth.Identity, request *protocol.DrainRequest) (any, error) {
@@ -178,36 +161,76 @@ func (t *term) logDrain(drain state.Drain) {
 	t.logger.Info("drain started", "node", drain.NodeID, "cause", drain.Cause)
 }
 
-func (t *term) handleHeartbeat(ctx context.Context, peer auth.Identity, heartbeat *protocol.Heartbeat) (any, error) {
+// serveHeartbeat waits its turn. A node has one heartbeat in flight, so a slow leader gets fewer.
+func (t *term) serveHeartbeat(ctx context.Context, peer auth.Identity, body []byte) ([]byte, error) {
+	waitContext, cancel := context.WithTimeout(ctx, leader.MaxHeartbeatWait)
+	defer cancel()
+	slot := t.work.newSlot(classHeartbeat)
+	if err := t.acquireSlot(waitContext, slot); err != nil {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		t.tracker.RecordUnservedHeartbeat(t.state, peer.NodeID, t.getElapsed())
+		return nil, err
+	}
+	defer slot.release()
+	heartbeat := new(protocol.Heartbeat)
+	if err := cmp.Or(protocol.ParseRequest(body, heartbeat), heartbeat.Unpack()); err != nil {
+		return nil, fmt.Errorf("%w: %w", state.ErrInvalid, err)
+	}
 	if err := checkCaller(peer, heartbeat.NodeID); err != nil {
 		return nil, err
 	}
 	t.metrics.heartbeats.Inc()
-	leader.SortReports(heartbeat.Report.Streams)
 	t.mutex.Lock()
 	inheritance := t.tracker.PlanInheritance(t.state, peer.Tier, heartbeat)
 	t.mutex.Unlock()
+	if inheritance != nil || heartbeat.Activate != nil {
+		slot.release()
+		if err := t.registerNode(ctx, peer, heartbeat, inheritance); err != nil {
+			return nil, err
+		}
+		if err := t.acquireSlot(ctx, slot); err != nil {
+			return nil, err
+		}
+	}
+	reply, err := t.handleHeartbeat(ctx, peer, heartbeat)
+	if err != nil {
+		return nil, err
+	}
+	return protocol.EncodeBody(reply)
+}
+
+// registerNode commits inheritance, unless it is nil, and then the activation that heartbeat may ask for.
+func (t *term) registerNode(
+	ctx context.Context, peer auth.Identity, heartbeat *protocol.Heartbeat, inheritance *state.Inheritance,
+) error {
 	if inheritance != nil {
 		if err := t.execute(ctx, state.Command{Inherit: inheritance}); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	if node := heartbeat.Activate; node != nil {
-		t.mutex.Lock()
-		command, err := t.tracker.MakeActivation(t.state, peer.Role, heartbeat)
-		t.mutex.Unlock()
-		if err == nil {
-			err = t.checkActivation(ctx, peer, heartbeat)
-		}
-		if err == nil {
-			err = t.executeActivation(ctx, command)
-		}
-		if err == nil {
-			t.logger.Info("node activated", "node", node.ID, "role", node.Role, "tier", node.Tier)
-		} else if !leader.IsStaleActivation(err) {
-			return nil, err
-		}
+	node := heartbeat.Activate
+	if node == nil {
+		return nil
 	}
+	t.mutex.Lock()
+	command, err := t.tracker.MakeActivation(t.state, peer.Role, heartbeat)
+	t.mutex.Unlock()
+	if err == nil {
+		err = t.checkActivation(ctx, peer, heartbeat)
+	}
+	if err == nil {
+		err = t.executeActivation(ctx, command)
+	}
+	if err == nil {
+		t.logger.Info("node activated", "node", node.ID, "role", node.Role, "tier", node.Tier)
+	} else if !leader.IsStaleActivation(err) {
+		return err
+	}
+	return nil
+}
+
+func (t *term) handleHeartbeat(ctx context.Context, peer auth.Identity, heartbeat *protocol.Heartbeat) (any, error) {
 	t.addDuplicateFault(heartbeat)
 	t.recordHeartbeatArrival(heartbeat)
 	t.recordPause(heartbeat)
@@ -252,7 +275,7 @@ func (t *term) answerHeartbeat(
 	session := t.tracker.GetSession(t.state.Nodes[heartbeat.NodeID])
 	session.IsDisconnected, _ = ctx.Value(connectionKey{}).(*atomic.Bool)
 	t.recordEvents(heartbeat)
-	reply.Term = t.number
+	reply.Term, reply.AcceptsPackedStreams = t.number, t.state.HasVersion(state.Version4)
 	reply.Cues = t.tracker.GetCueBoard().TakeCues(t.state, session, time.Now())
 	if role == topology.RoleOrigin {
 		encodeCheckpoint = t.tracker.PrepareCheckpoint(t.state, heartbeat.Report.Checkpoint)

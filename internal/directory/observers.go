@@ -5,13 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"strconv"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/vokalo-live/vokalo/internal/directory/admin"
+	"github.com/vokalo-live/vokalo/client/admin"
 	"github.com/vokalo-live/vokalo/internal/directory/state"
 	"github.com/vokalo-live/vokalo/internal/httpserver"
 	"github.com/vokalo-live/vokalo/internal/monitor"
@@ -23,7 +24,11 @@ var adminLimits = httpserver.Limits{MaxWaitingCount: 1024, MaxRequestRate: 5000}
 func (s *server) serveOperators(ctx context.Context, handler http.Handler) error {
 	httpServer := httpserver.New(handler, adminLimits, s.logger).Server
 	httpServer.TLSConfig, httpServer.ConnContext = s.certificate.NewConfig(), addSocket
-	return serveHTTP(ctx, "directory.admin_listen", s.settings.Directory.AdminListen, httpServer)
+	listener, err := net.Listen("tcp", s.settings.Directory.AdminListen)
+	if err != nil {
+		return fmt.Errorf("directory.admin_listen: %w", err)
+	}
+	return serveHTTP(ctx, "directory.admin_listen", listener, httpServer)
 }
 
 // registerMonitoring exports the replica's readiness and, while it leads, the cluster's totals. registerer may be nil.
@@ -36,7 +41,10 @@ func (s *server) registerMonitoring(registerer prometheus.Registerer) {
 		case self.LeaderAddress == "":
 			return errors.New("the replica knows no leader")
 		}
-		return monitor.CheckFaults(self.Faults)
+		return monitor.CheckFaults(s.listFaults(self.Time))
+	})
+	monitor.RegisterExperience(registerer, func() admin.ExperienceSummary {
+		return s.experience.DescribeCluster(time.Now(), defaultExperienceStreamCount)
 	})
 	monitor.RegisterClusterStatus(registerer, func() (admin.Status, bool) {
 		current, err := s.getTerm()

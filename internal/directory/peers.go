@@ -10,9 +10,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/directory/admin"
+	"github.com/vokalo-live/vokalo/client/admin"
+	"github.com/vokalo-live/vokalo/internal/directory/adminview"
 	"github.com/vokalo-live/vokalo/internal/directory/health"
 	"github.com/vokalo-live/vokalo/internal/directory/state"
+	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 const (
@@ -39,7 +41,7 @@ func (s *server) describeSelf() admin.Replica {
 	status, now := s.node.Status(), time.Now()
 	self := admin.Replica{
 		ID: s.settings.ID, Address: s.settings.Advertise, AdminURL: s.settings.GetAdminURL(), Phase: status.Phase.String(), Term: status.Term,
-		Time: now.UTC(), Faults: append(s.keys.ListFaults(now), s.certificate.ListFaults(now)...),
+		Time: now.UTC(), Faults: adminview.DescribeFaults(s.listFaults(now)),
 		StateVersion: state.LatestVersion, CallerCount: s.callers.countCallers(), Hall: s.settings.Directory.Hall,
 	}
 	if s.node.GetStallDuration() > peerTimeout {
@@ -50,6 +52,10 @@ func (s *server) describeSelf() admin.Replica {
 		self.LeaderAddress = s.settings.Replicas[status.Leader-1]
 	}
 	return self
+}
+
+func (s *server) listFaults(now time.Time) []topology.Fault {
+	return append(s.keys.ListFaults(now), s.certificate.ListFaults(now)...)
 }
 
 func (s *server) serveReplicaStatus(writer http.ResponseWriter, _ *http.Request) {

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -22,8 +23,7 @@ func (t *term) authorizeOpen(peer auth.Identity, request *protocol.OpenRequest) 
 		if tokenErr != nil {
 			err = errors.Join(topology.ErrRevoked, tokenErr)
 		} else if err = t.checkOnAir(request); err == nil {
-			extendedUntil := t.getGatewayTime().Add(tokenExtension).Unix()
-			return right.IssuedAt.Unix(), auth.TokenExtension{ExtendedUntil: extendedUntil}, nil
+			return right.IssuedAt.Unix(), t.makeExtension(request), nil
 		}
 		if auth.IsPublishTokenExpired(request.Token) {
 			return 0, extension, err
@@ -31,6 +31,16 @@ func (t *term) authorizeOpen(peer auth.Identity, request *protocol.OpenRequest) 
 	}
 	issuedAt, err = t.findIssueTime(peer, request)
 	return issuedAt, extension, err
+}
+
+// makeExtension needs a request that checkOnAir has accepted. An end that is not reported yet is left to the halls.
+func (t *term) makeExtension(request *protocol.OpenRequest) auth.TokenExtension {
+	extension := auth.TokenExtension{ExtendedUntil: t.getGatewayTime().Add(tokenExtension).Unix()}
+	if auth.IsPublishTokenExpired(request.Token) {
+		previous, _ := t.keys.VerifyGrant(request.PreviousGrant) // checkOnAir has verified it
+		extension.ContinuedEpoch = cmp.Or(previous.ContinuedEpoch, previous.Epoch)
+	}
+	return extension
 }
 
 // getGatewayTime returns the present as a gateway judges an extension. The relays' ticket clock keeps any lead that the

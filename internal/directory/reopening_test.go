@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vokalo-live/vokalo/client/admin"
 	"github.com/vokalo-live/vokalo/internal/auth"
-	"github.com/vokalo-live/vokalo/internal/directory/admin"
 	"github.com/vokalo-live/vokalo/internal/directory/protocol"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
@@ -101,8 +101,8 @@ func TestExpiredTokenDoesNotReopenAShowWhoseEndIsStored(t *testing.T) {
 	})
 }
 
-// This is a known issue: a reopening does not wait for halls that are down, which may have stored the show's end.
-func TestExpiredTokenDoesNotReopenAShowWhileItsHallsAreDown(t *testing.T) {
+// A reopening does not wait for halls that are down. They may have stored the show's end, so the grant tells them.
+func TestGrantsForAnExpiredTokenNameTheEpochThatTheyContinue(t *testing.T) {
 	cluster, relay := startShop(t)
 	previousGrant, err := relay.OpenBroadcast(t.Context(), "shop", relay.publishToken)
 	requireNoError(t, err)
@@ -111,8 +111,16 @@ func TestExpiredTokenDoesNotReopenAShowWhileItsHallsAreDown(t *testing.T) {
 	waitUntil(t, "the show is open", func() bool { stream, _ := cluster.admin.GetStream(t.Context(), "shop"); return stream.Open })
 	origin.stop() // before it has reported an end
 	waitUntil(t, "the origin is down", func() bool { return cluster.getStatus().Tiers["origin"].LiveCount == 0 })
-	if _, err := relay.reopenBroadcast(t.Context(), "shop", cluster.signExpiredToken(relay), previousGrant); err == nil {
-		t.Skip("expected failure: the expired token got a grant, although no hall had answered whether the show has ended")
+	expiredToken := cluster.signExpiredToken(relay)
+	for index, step := range []struct {
+		token          string
+		continuedEpoch uint32
+	}{{expiredToken, 2}, {expiredToken, 2}, {relay.publishToken, 0}, {expiredToken, 5}} {
+		previousGrant, err = relay.reopenBroadcast(t.Context(), "shop", step.token, previousGrant)
+		requireNoError(t, err)
+		if grant, _ := relay.keys.VerifyGrant(previousGrant); grant.ContinuedEpoch != step.continuedEpoch {
+			t.Errorf("grant %d is %+v, expected to continue epoch %d", index, grant, step.continuedEpoch)
+		}
 	}
 }
 

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"log/slog"
 	"os"
 	"os/exec"
+	"runtime"
 	"runtime/pprof"
 	"syscall"
 	"testing"
@@ -24,7 +26,7 @@ const replicaVariable = "VOKALO_TEST_REPLICA"
 var (
 	// On shared cores the agents preempt a replica while it holds the mutex.
 	replicaCores     = flag.String("replica-cores", "", "cores of the benchmarks' replicas, as for taskset")
-	profileDirectory = flag.String("replica-profiles", "", "directory that receives the CPU profile of each replica")
+	profileDirectory = flag.String("replica-profiles", "", "directory for each replica's log and CPU profiles")
 )
 
 // replicaProcess is a replica with a scheduler and a garbage collector of its own, as in production.
@@ -40,14 +42,34 @@ type replicaUsage struct {
 	ReadAt          time.Time
 	CPUTime         time.Duration
 	MaxResidentSize int64
+	GoroutineCount  int
 	// MutexHolds has the benchmark metrics of mutex_hold_seconds, by unit.
 	MutexHolds map[string]float64
+}
+
+// startReplicaProcesses replaces the cluster's replicas by processes. Nodes and peers reach those without the proxies,
+// whose goroutines would wait behind every agent of the benchmark.
+func (c *testCluster) startReplicaProcesses(b *testing.B) (processes []*replicaProcess) {
+	c.addresses = nil
+	for _, replica := range c.replicas {
+		replica.stop()
+		settings := &replica.settings
+		settings.Listen, settings.Directory.AdminListen = reserveAddresses(b)
+		settings.Advertise, c.addresses = settings.Listen, append(c.addresses, settings.Listen)
+	}
+	for _, replica := range c.replicas {
+		replica.settings.Replicas = c.addresses
+		processes = append(processes, startReplicaProcess(b, replica))
+	}
+	return processes
 }
 
 // startReplicaProcess runs replica, which must be stopped, behind its proxies.
 func startReplicaProcess(b *testing.B, replica *testReplica) *replicaProcess {
 	settings := replica.settings
-	settings.Listen, settings.Directory.AdminListen = reserveAddresses(b)
+	if settings.Listen == "" {
+		settings.Listen, settings.Directory.AdminListen = reserveAddresses(b)
+	}
 	replica.nodeProxy.target.Store(&settings.Listen)
 	replica.adminProxy.target.Store(&settings.Directory.AdminListen)
 	arguments := []string{os.Args[0], "-test.run", "TestReplicaProcess", "-replica-profiles", *profileDirectory}
@@ -64,18 +86,33 @@ func startReplicaProcess(b *testing.B, replica *testReplica) *replicaProcess {
 	return p
 }
 
-func (p *replicaProcess) readUsage() replicaUsage { return p.exchange(false) }
+// replicaRequest asks a replicaProcess for its usage, after it has ended its profile or started that of ProfileName.
+type replicaRequest struct {
+	EndsProfile bool
+	ProfileName string
+}
+
+func (p *replicaProcess) readUsage() replicaUsage { return p.exchange(replicaRequest{}) }
+
+// startProfile ends the previous profile, and starts one in -replica-profiles.
+func (p *replicaProcess) startProfile(name string) replicaUsage {
+	return p.exchange(replicaRequest{EndsProfile: true, ProfileName: name})
+}
+
+func (p *replicaProcess) endProfile() replicaUsage {
+	return p.exchange(replicaRequest{EndsProfile: true})
+}
 
 // kill ends the process as a crash does, and returns its last usage.
 func (p *replicaProcess) kill() replicaUsage {
-	usage := p.exchange(true)
+	usage := p.endProfile()
 	requireNoError(p.b, p.command.Process.Kill())
 	_ = p.command.Wait() // it reports the signal
 	return usage
 }
 
-func (p *replicaProcess) exchange(endsProfile bool) (usage replicaUsage) {
-	requireNoError(p.b, p.requests.Encode(endsProfile))
+func (p *replicaProcess) exchange(request replicaRequest) (usage replicaUsage) {
+	requireNoError(p.b, p.requests.Encode(request))
 	requireNoError(p.b, p.answers.Decode(&usage))
 	return usage
 }
@@ -88,21 +125,33 @@ func TestReplicaProcess(t *testing.T) {
 	requests, answers := gob.NewDecoder(os.Stdin), gob.NewEncoder(os.Stdout)
 	var settings config.Node
 	requireNoError(t, requests.Decode(&settings))
+	logger := discardLogger
 	if *profileDirectory != "" {
-		profile, err := os.Create(fmt.Sprintf("%s/%s.pprof", *profileDirectory, settings.ID))
-		requireNoError(t, errors.Join(err, pprof.StartCPUProfile(profile)))
+		log, err := os.Create(fmt.Sprintf("%s/%s.log", *profileDirectory, settings.ID))
+		requireNoError(t, err)
+		logger = slog.New(slog.NewTextHandler(log, nil))
 	}
 	registry := prometheus.NewRegistry()
-	startTask(t, func(ctx context.Context) { requireNoError(t, directory.Run(ctx, settings, discardLogger, registry)) })
-	for endsProfile := false; requests.Decode(&endsProfile) == nil; {
-		if endsProfile {
+	startTask(t, func(ctx context.Context) { requireNoError(t, directory.Run(ctx, settings, logger, registry)) })
+	for {
+		var request replicaRequest
+		if requests.Decode(&request) != nil {
+			return
+		}
+		if request.EndsProfile {
 			pprof.StopCPUProfile()
+		}
+		if request.ProfileName != "" && *profileDirectory != "" {
+			path := fmt.Sprintf("%s/%s-%s.pprof", *profileDirectory, request.ProfileName, settings.ID)
+			profile, err := os.Create(path)
+			requireNoError(t, errors.Join(err, pprof.StartCPUProfile(profile)))
 		}
 		var usage syscall.Rusage
 		requireNoError(t, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 		requireNoError(t, answers.Encode(replicaUsage{
 			ReadAt: time.Now(), CPUTime: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()),
 			MaxResidentSize: usage.Maxrss << 10, MutexHolds: readMutexHolds(t, registry),
+			GoroutineCount: runtime.NumGoroutine(),
 		}))
 	}
 }

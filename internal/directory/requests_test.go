@@ -10,9 +10,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/vokalo-live/vokalo/client/admin"
 	"github.com/vokalo-live/vokalo/internal/config"
 	"github.com/vokalo-live/vokalo/internal/directory"
-	"github.com/vokalo-live/vokalo/internal/directory/admin"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -183,7 +183,7 @@ func TestUnconfirmedDirectoryRefusesChanges(t *testing.T) {
 	} {
 		cluster.requireAnswer(http.StatusServiceUnavailable, "", text)
 	}
-	if policy, err := cluster.admin.GetPolicy(t.Context()); err != nil || policy.Playback != topology.PlaybackPublic {
+	if policy, err := cluster.admin.GetPolicy(t.Context()); err != nil || policy.Playback != admin.PlaybackPublic {
 		t.Fatalf("policy %+v, error %v; expected no change", policy, err)
 	}
 }

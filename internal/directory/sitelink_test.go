@@ -3,7 +3,7 @@ package directory
 import (
 	"testing"
 
-	"github.com/vokalo-live/vokalo/internal/directory/admin"
+	"github.com/vokalo-live/vokalo/client/admin"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 

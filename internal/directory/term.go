@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/directory/admin"
+	"github.com/vokalo-live/vokalo/client/admin"
 	"github.com/vokalo-live/vokalo/internal/directory/autoscale"
 	"github.com/vokalo-live/vokalo/internal/directory/autoscale/observe"
 	"github.com/vokalo-live/vokalo/internal/directory/health"
@@ -73,29 +73,56 @@ func (t *term) getElapsed() time.Duration { return time.Since(t.startedAt) }
 
 // commit returns after command is applied. The error is the command's own, or says that its outcome is unknown.
 func (t *term) commit(ctx context.Context, command state.Command) (state.Result, error) {
-	t.mutex.Lock()
-	err := t.state.CheckVersion(command)
-	t.mutex.Unlock()
+	results, err := t.commitAll(ctx, []state.Command{command})
 	if err != nil {
 		return state.Result{}, err
 	}
-	data, err := state.EncodeCommand(command)
-	if err != nil {
-		return state.Result{}, fmt.Errorf("%w: %w", state.ErrInvalid, err)
+	return results[0], results[0].Err
+}
+
+// commitAll returns the result of each of commands. After an error any of them may have been applied.
+func (t *term) commitAll(ctx context.Context, commands []state.Command) ([]state.Result, error) {
+	if len(commands) == 0 {
+		return nil, nil
 	}
-	if len(data) > maxCommandBytes {
-		return state.Result{}, fmt.Errorf("%w: the command has %d bytes, and the limit is %d", state.ErrInvalid, len(data), maxCommandBytes)
+	entries := make([][]byte, len(commands))
+	for index, command := range commands {
+		var err error
+		if entries[index], err = t.encodeCommand(command); err != nil {
+			return nil, err
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	start := time.Now()
-	applied, err := t.node.Propose(ctx, t.number, data)
+	applied, err := t.node.Propose(ctx, t.number, entries)
 	if err != nil {
-		return state.Result{}, err
+		return nil, err
 	}
-	t.metrics.commitSeconds.Observe(time.Since(start).Seconds())
-	result := applied.(state.Result)
-	return result, result.Err
+	results := make([]state.Result, len(applied))
+	for index, result := range applied {
+		t.metrics.commitSeconds.Observe(time.Since(start).Seconds())
+		results[index] = result.(state.Result)
+	}
+	return results, nil
+}
+
+func (t *term) encodeCommand(command state.Command) ([]byte, error) {
+	t.mutex.Lock()
+	err := t.state.CheckVersion(command)
+	t.mutex.Unlock()
+	if err != nil {
+		return nil, err
+	}
+	data, err := state.EncodeCommand(command)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", state.ErrInvalid, err)
+	}
+	if size := len(data); size > maxCommandBytes {
+		return nil, fmt.Errorf("%w: the command has %d bytes, and the limit is %d",
+			state.ErrInvalid, size, maxCommandBytes)
+	}
+	return data, nil
 }
 
 // execute is commit for commands whose only result is their error.
@@ -194,12 +221,14 @@ func (t *term) boundIssueTimes(ctx context.Context) {
 }
 
 func (t *term) runMaintenance(ctx context.Context) {
-	var nextCapacityIn time.Duration
+	var booting []autoscale.BootingInstance
 	if t.autoscaler != nil {
-		nextCapacityIn = t.autoscaler.Status().GetNextCapacityIn()
+		booting = t.autoscaler.Status().Booting
 	}
+	queueDelay := t.work.getDelay(classHeartbeat) + t.work.getDelay(classHandshake)
 	t.mutex.Lock()
-	t.tracker.SetNextCapacityIn(nextCapacityIn)
+	t.tracker.SetBooting(booting)
+	t.tracker.SetQueueDelay(queueDelay)
 	maintenance := t.tracker.PlanMaintenance(t.state, t.getElapsed())
 	t.tracker.SumReports()
 	t.tracker.UpdateLadderStreams(t.state, time.Now())

@@ -13,8 +13,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/vokalo-live/vokalo/client/admin"
 	"github.com/vokalo-live/vokalo/internal/auth"
-	"github.com/vokalo-live/vokalo/internal/directory/admin"
 	"github.com/vokalo-live/vokalo/internal/directory/leader"
 	"github.com/vokalo-live/vokalo/internal/directory/protocol"
 	"github.com/vokalo-live/vokalo/internal/directory/state"
@@ -203,19 +203,6 @@ func (t *term) renewCertificate(heartbeat *protocol.Heartbeat) string {
 		return ""
 	}
 	return string(chain)
-}
-
-func (t *term) handleTokenCheck(_ context.Context, _ auth.Identity, request *protocol.OpenRequest) (any, error) {
-	right, err := t.keys.VerifyPublishToken(request.Token, request.Stream)
-	if err != nil {
-		return protocol.TokenReply{Refusal: err.Error()}, nil
-	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return protocol.TokenReply{
-		IsValid: true, IsRevoked: t.state.Streams[request.Stream].IsRevoked(right.IssuedAt.Unix()),
-		OnAirEpoch: t.tracker.GetStreamTotals().Get(request.Stream).GetEpoch(),
-	}, nil
 }
 
 // findIssueTime returns the issue time of the request's publish token, which it verifies. A relay with the shared

@@ -122,9 +122,12 @@ func (s *PublicServer) acceptSockets(raw syscall.RawConn, target *endpoint) {
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		rawio.TuneAccepted(descriptor)
+		isDistant := rawio.TuneAccepted(descriptor)
 		delay := s.dispatcher.chargeConnection()
-		s.routeSocket(&socket{descriptor: descriptor, server: s, peer: peer, endpoint: target, class: intake.Join, acceptTime: getCPUTimeSince(startedAt)})
+		s.routeSocket(&socket{
+			descriptor: descriptor, server: s, peer: peer, endpoint: target, class: intake.Join, isDistant: isDistant,
+			acceptTime: getCPUTimeSince(startedAt),
+		})
 		// Without TLS, resumes come to the entry port too, and an answer costs little more than a reset.
 		isShortOfCPU := target.port == EntryPort && target.tlsConfig != nil && s.dispatcher.hasExcessJoins()
 		switch {

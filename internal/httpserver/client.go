@@ -8,6 +8,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/httpserver/intake"
+	"github.com/vokalo-live/vokalo/internal/platform/prefetch"
 	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 )
 
@@ -54,6 +55,9 @@ func (c *client) ServeExchange(x *delivery.Exchange) {
 		r.submit()
 	}
 }
+
+// ListObjects implements delivery.ObjectLister.
+func (c *client) ListObjects(list *prefetch.List) { prefetch.AddObject(list, c) }
 
 // classifyRequest returns the class of a request for target, which is otherwise if nothing is known of it.
 func (s *PublicServer) classifyRequest(target string, otherwise intake.Class) intake.Class {

@@ -1,6 +1,7 @@
 package httpserver
 
 import (
+	"encoding/binary"
 	"net"
 	"time"
 
@@ -56,15 +57,42 @@ func (c *clientConn) beginWork() { c.workStart = time.Now() }
 func (c *clientConn) Write(data []byte) (int, error) {
 	server := c.socket.server
 	c.endTurn()
+	headSize := len(data)
 	if !c.isAnswered {
 		c.isAnswered = true
+		if c.socket.isDistant {
+			headSize = findLastRecord(data)
+		}
 		server.silent.removeConn(c.TCPConn)
 		server.answered.addConn(c.TCPConn)
 	}
-	size, err := c.TCPConn.Write(data)
+	size, err := c.writeInTwo(data[:headSize], data[headSize:])
 	server.options.Limiter.Charge(time.Now(), budget.GetWireSize(size))
 	c.chargeWork(size, maxTaskTime)
 	return size, err
+}
+
+// writeInTwo gives tail a packet of its own. In a handshake's flight that is the session ticket, which the client does
+// not wait for. Its acknowledgement shows the loss of the packet before it in one round trip, and a timeout in three.
+func (c *clientConn) writeInTwo(head, tail []byte) (size int, err error) {
+	for _, data := range [...][]byte{head, tail} {
+		if len(data) > 0 && err == nil {
+			var written int
+			written, err = c.TCPConn.Write(data)
+			size += written
+		}
+	}
+	return size, err
+}
+
+// findLastRecord returns the offset of the last TLS record in data.
+func findLastRecord(data []byte) (offset int) {
+	const lengthOffset, headerSize = 3, 5
+	for next := 0; next+headerSize <= len(data); {
+		offset = next
+		next += headerSize + int(binary.BigEndian.Uint16(data[next+lengthOffset:]))
+	}
+	return offset
 }
 
 // chargeWork charges a write of size bytes, and up to maxTime of the time since workStart.

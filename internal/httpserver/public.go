@@ -46,7 +46,8 @@ type PublicOptions struct {
 	Handler             http.Handler
 	// HasSession reports whether a request's target proves that the cluster has admitted its client. It must not block.
 	HasSession func(target string) bool
-	// IsUnknown, if set, reports whether target is known to name nothing. Where the target is visible, such requests run last. It must not block.
+	// IsUnknown, if set, reports whether target is known to name nothing, or less than a join. Where the target is
+	// visible, such requests run last. It must not block.
 	IsUnknown func(target string) bool
 	// EntryURL is the base URL to which the resume port redirects any other request.
 	EntryURL string

@@ -29,6 +29,7 @@ type socket struct {
 	*endpoint
 	class      intake.Class
 	isQueued   bool
+	isDistant  bool          // see rawio.TuneAccepted
 	acceptTime time.Duration // CPU time
 	startedAt  time.Time     // of run
 }

@@ -83,11 +83,18 @@ func (b *backlog) sendDelivery(f *flow, entry *Entry, firstPart, audience int, i
 	b.sendQueuedLocked(now) // on a paced link, no write may be under way that would call Refill
 }
 
+func (b *backlog) writeStatus(f *flow, status *wire.Status) {
+	if omitted := status.Broadcast.Omitted; len(omitted) > 0 {
+		b.link.Send(wire.StreamOmitted{ID: f.id, Renditions: omitted})
+	}
+	b.link.Send(wire.StreamStatus{ID: f.id, Status: *status})
+}
+
 func (b *backlog) sendStatus(f *flow, status wire.Status) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if len(f.frames) == 0 {
-		b.link.Send(wire.StreamStatus{ID: f.id, Status: status})
+		b.writeStatus(f, &status)
 	} else {
 		f.frames = append(f.frames, outgoing{status: &status, queuedAt: b.now()})
 	}
@@ -154,7 +161,7 @@ func (b *backlog) sendFirstLocked(f *flow, now time.Time) {
 	f.frames = slices.Delete(f.frames, 0, 1)
 	switch {
 	case frame.entry == nil:
-		b.link.Send(wire.StreamStatus{ID: f.id, Status: *frame.status})
+		b.writeStatus(f, frame.status)
 	case frame.isExpired(now):
 		f.lostAt = now
 	default:

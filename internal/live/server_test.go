@@ -259,3 +259,34 @@ func TestPeersAreToldWhatTheViewForbids(t *testing.T) {
 		server.FenceView(&topology.View{Revision: 4, Policy: topology.Policy{Playback: topology.PlaybackToken}})
 	}
 }
+
+// partRecorder has the first and the last part of each call.
+type partRecorder struct {
+	recordingSink
+	spans [][2]int
+}
+
+func (r *partRecorder) HandleParts(entry *Entry, firstPart int) {
+	r.spans = append(r.spans, [2]int{firstPart, len(entry.Boundaries) - 1})
+}
+
+// A relay whose budget pays for no catch-up after a cut asks its new source with FutureCursor.
+func TestFutureCursorGetsTheSegmentInProgressFromItsFirstPart(t *testing.T) {
+	table, sink := NewOriginTable(), &partRecorder{}
+	stream := table.Acquire("star")
+	publishSegment(stream, 2, 0)
+	publishParts := func(partCount int) {
+		prefix := segment.Prefix{Segment: segment.Segment{Sequence: segment.NewSequence(2, 1)}}
+		for index := range partCount {
+			prefix.Payload = append(prefix.Payload, 0)
+			prefix.Boundaries = append(prefix.Boundaries, segment.Boundary{Size: index + 1})
+		}
+		stream.PublishParts(segment.PrefixSet{prefix}, -time.Second)
+	}
+	publishParts(2)
+	table.Subscribe("star", Lease{}, sink).RequestParts(0, FutureCursor)
+	publishParts(3)
+	if expected := [][2]int{{0, 1}, {2, 2}}; !slices.Equal(sink.spans, expected) {
+		t.Fatalf("delivered the parts %v, expected %v", sink.spans, expected)
+	}
+}

@@ -101,8 +101,9 @@ func (s *Server) isReportedByMostPeers(condition link.Conditions) bool {
 	return s.isTrueOfMostPeers(func(peer *Peer) bool { return peer.link.GetPeerState().Conditions&condition != 0 })
 }
 
-// ListQueueShares returns link.PeerState.QueueShare of the subscribers outside the site that are heard, in any order.
-func (s *Server) ListQueueShares() (shares []float64) {
+// MeasureQueues returns link.PeerState.QueueShare of the subscribers outside the site that are heard, in any order, and
+// the rate of those that lag by standingQueueLag.
+func (s *Server) MeasureQueues() (shares []float64, lateRate float64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for peer := range s.peers {
@@ -112,11 +113,12 @@ func (s *Server) ListQueueShares() (shares []float64) {
 		if state := peer.link.GetPeerState(); state.HasQueueShare && state.Silence < maxSubscriberSilence {
 			if peer.link.GetPeerStaleness()+peer.backlog.GetDelay() >= standingQueueLag {
 				state.QueueShare = 1
+				lateRate += peer.backlog.GetRate()
 			}
 			shares = append(shares, state.QueueShare)
 		}
 	}
-	return shares
+	return shares, lateRate
 }
 
 // A subscriber that lags by standingQueueLag is behind a queue that no burst explains. Its own count is then late too.

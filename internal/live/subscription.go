@@ -121,6 +121,9 @@ func (s *Subscription) addRequest(rendition uint8, cursor Cursor, partSink PartS
 			s.replay(entry, cursor, now)
 		}
 	}
+	if q.after == FutureCursor { // the later parts of a segment in progress are useless without its first
+		offered = r.window
+	}
 	for _, entry := range offered {
 		if partSink != nil && !hadParts && !entry.IsComplete {
 			s.replay(entry, cursor, now)

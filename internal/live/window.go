@@ -26,7 +26,7 @@ const HoleTimeout = timing.HoleTimeout
 // OldestCursor asks for every cached segment, where the zero cursor asks for the newest only.
 const OldestCursor segment.Sequence = 1
 
-// FutureCursor asks for no cached segment, only for those whose capture ends after the request.
+// FutureCursor asks only for the segments whose capture ends after the request, each from its first part.
 const FutureCursor segment.Sequence = math.MaxInt64
 
 // Cursor is a position in a rendition: after segment After, and after PartCount parts of the next.

@@ -12,10 +12,11 @@ const (
 	blackBitrate       = 4000
 )
 
-var blackConfig, blackFrames = buildBlackVideo()
+var blackConfig, blackFrames = buildBlackVideo(false)
+var coloredBlackConfig, _ = buildBlackVideo(true)
 
 // buildBlackVideo encodes one group of 160x96 pictures in the Constrained Baseline profile (H.264, 7.3).
-func buildBlackVideo() (*Config, [][]byte) {
+func buildBlackVideo(statesColors bool) (*Config, [][]byte) {
 	const widthInMacroblocks, heightInMacroblocks = 10, 6
 	const macroblockCount = widthInMacroblocks * heightInMacroblocks
 	// No unit has two zero bytes in a row, so none needs emulation prevention.
@@ -31,8 +32,15 @@ func buildBlackVideo() (*Config, [][]byte) {
 		w.putGolomb(0, 0, 2, 1) // ID, 4 bits of frame_num, pic_order_cnt_type, reference frames
 		w.putBits(1, 0)
 		w.putGolomb(widthInMacroblocks-1, heightInMacroblocks-1)
-		w.putBits(4, 0b1101)          // frame_mbs_only_flag, direct_8x8_inference_flag, no cropping, VUI
-		w.putBits(10, 0b11)           // only bitstream_restriction_flag, and motion vectors over picture boundaries
+		w.putBits(4, 0b1101) // frame_mbs_only_flag, direct_8x8_inference_flag, no cropping, VUI
+		w.putBits(2, 0)      // no aspect ratio and no overscan
+		if statesColors {
+			w.putBits(6, 0b1_101_0_1) // limited range
+			w.putBits(24, 0x020202)   // unspecified primaries, transfer and matrix
+		} else {
+			w.putBits(1, 0)
+		}
+		w.putBits(7, 0b11)            // only bitstream_restriction_flag, and motion vectors over picture boundaries
 		w.putGolomb(0, 0, 9, 9, 0, 1) // no reordering and one buffered frame, so that a decoder outputs each picture at once
 	})
 	pps := buildUnit(nalTypePPS, func(w *bitWriter) {
@@ -94,4 +102,14 @@ func (s *blackSource) appendFrames(samples []Sample, end time.Duration) []Sample
 		})
 	}
 	return samples
+}
+
+// ListBlackPictures returns one group of black pictures, which begins with an IDR picture. It states the default
+// colour space, since ffmpeg applies the last one that was stated to a stream that states none.
+func ListBlackPictures() []Sample {
+	pictures := new(blackSource).appendFrames(nil, blackFrameCount*blackFrameDuration)
+	for index := range pictures {
+		pictures[index].Config = coloredBlackConfig
+	}
+	return pictures
 }

@@ -258,3 +258,14 @@ func InsertParameterSets(config *Config, frame []byte) []byte {
 	}
 	return slices.Concat(frame[:position], sets, frame[position:])
 }
+
+// UsesBT709 reports whether a video track states the colour matrix of BT.709.
+func (c *Config) UsesBT709() bool {
+	const matrixBT709 = 1
+	var sps h264.SPS
+	encodedSPS, err := findSPS(c.Record)
+	if err != nil || sps.Unmarshal(encodedSPS) != nil {
+		return false
+	}
+	return sps.VUI != nil && sps.VUI.MatrixCoefficients == matrixBT709
+}

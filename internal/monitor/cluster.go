@@ -4,7 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/directory/admin"
+	"github.com/vokalo-live/vokalo/client/admin"
 )
 
 // RegisterClusterStatus exports the totals of the whole cluster while getStatus succeeds, which it does on the

@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/vokalo-live/vokalo/internal/httpserver"
+	"github.com/vokalo-live/vokalo/internal/httpserver/routing"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -95,8 +96,8 @@ func (r *Registry) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
 }
 
 // NewHandler returns the endpoints of the monitor listener.
-func (r *Registry) NewHandler() http.Handler {
-	mux := http.NewServeMux()
+func (r *Registry) NewHandler(logger *slog.Logger) http.Handler {
+	mux := routing.NewMux("monitor", logger)
 	mux.Handle("GET /metrics", promhttp.HandlerFor(r, promhttp.HandlerOpts{MaxRequestsInFlight: maxConcurrentScrapes}))
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "alive") })
 	mux.HandleFunc("GET /readyz", r.serveReadiness)
@@ -113,7 +114,8 @@ func (r *Registry) Start(address string, logger *slog.Logger) (stop func() error
 	if err != nil {
 		return nil, fmt.Errorf("monitor_listen: %w", err)
 	}
-	server := httpserver.New(r.NewHandler(), httpserver.Limits{MaxWaitingCount: maxWaitingCount, MaxRequestRate: maxRequestRate}, logger)
+	limits := httpserver.Limits{MaxWaitingCount: maxWaitingCount, MaxRequestRate: maxRequestRate}
+	server := httpserver.New(r.NewHandler(logger), limits, logger)
 	server.WriteTimeout = writeTimeout
 	go func() {
 		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {

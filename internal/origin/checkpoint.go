@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/origin/archive"
 	"github.com/vokalo-live/vokalo/internal/origin/checkpoint"
 	"github.com/vokalo-live/vokalo/internal/origin/history"
 	"github.com/vokalo-live/vokalo/internal/origin/store"
@@ -33,16 +34,25 @@ type checkpointDriver struct {
 	*checkpoint.Keeper
 	source                  CheckpointSource // may be nil
 	saveSignal, eraseSignal chan struct{}
+	archiveSignal           chan struct{} // asks for an erasure in the archive
 }
 
-func newCheckpointDriver(options Options, opened *store.Store, loaded *topology.Checkpoint) *checkpointDriver {
+// newCheckpointDriver accepts a nil openedArchive.
+func newCheckpointDriver(
+	options Options, opened *store.Store, openedArchive *archive.Archive, loaded *topology.Checkpoint,
+) *checkpointDriver {
 	d := &checkpointDriver{
 		source: options.Checkpoints, saveSignal: make(chan struct{}, 1), eraseSignal: make(chan struct{}, 1),
+		archiveSignal: make(chan struct{}, 1),
 	}
-	d.Keeper = checkpoint.NewKeeper(checkpoint.Options{
+	keeperOptions := checkpoint.Options{
 		Shard: options.Node.Shard, Disk: options.FileSystem, Store: opened, Loaded: loaded,
 		OnChange: d.handleChange, Logger: options.Logger,
-	})
+	}
+	if openedArchive != nil {
+		keeperOptions.Archive = openedArchive
+	}
+	d.Keeper = checkpoint.NewKeeper(keeperOptions)
 	d.pollSource()
 	return d
 }
@@ -50,6 +60,7 @@ func newCheckpointDriver(options Options, opened *store.Store, loaded *topology.
 func (d *checkpointDriver) handleChange() {
 	alarm.Signal(d.saveSignal)
 	alarm.Signal(d.eraseSignal)
+	alarm.Signal(d.archiveSignal)
 	if d.source != nil {
 		d.source.ReportNow()
 	}

@@ -33,5 +33,12 @@ func registerMetrics(o *Origin, registerer prometheus.Registerer) {
 	})
 	factory.NewCounterFunc(prometheus.CounterOpts(describe("repaired_records_total", "Records copied from the peer hall.")),
 		func() float64 { return float64(o.repairer.GetRepairedCount()) })
+	if o.archive != nil {
+		addGauge("archive_lag_seconds", "Age of the oldest sealed log file that the archive has not confirmed.",
+			func() float64 { return o.archive.GetLag().Seconds() })
+		factory.NewCounterFunc(
+			prometheus.CounterOpts(describe("archive_uploaded_bytes_total", "Bytes that this hall has uploaded.")),
+			func() float64 { return float64(o.archive.GetUploadedBytes()) })
+	}
 	addGauge("spare_ingress_bytes_per_second", "Ingress that is left for repair.", func() float64 { return o.budget.GetSpareRate(time.Now()) })
 }

@@ -6,6 +6,7 @@ package origin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -19,6 +20,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/live"
+	"github.com/vokalo-live/vokalo/internal/origin/archive"
 	"github.com/vokalo-live/vokalo/internal/origin/checkpoint"
 	"github.com/vokalo-live/vokalo/internal/origin/history"
 	"github.com/vokalo-live/vokalo/internal/origin/ingest"
@@ -62,6 +64,7 @@ type Options struct {
 	FileSystem  store.FileSystem
 	Checkpoints CheckpointSource // may be nil
 	Store       store.Options    // the callbacks and QueueBytes are set by the origin
+	Archive     *ArchiveOptions  // may be nil
 	Logger      *slog.Logger
 	Registerer  prometheus.Registerer // may be nil
 	// ReadResources, if set, replaces the measurement of this process.
@@ -77,6 +80,7 @@ type Origin struct {
 	readResources func(now time.Time) resource.Sample
 
 	store        *store.Store
+	archive      *archive.Archive // may be nil
 	checkpoints  *checkpointDriver
 	changes      *history.ChangeLog
 	outlines     *history.OutlineWriter
@@ -88,6 +92,7 @@ type Origin struct {
 	pacer        *history.Pacer
 	egress       *budget.Limiter
 	liveServer   *live.Server
+	liveTable    *live.Table
 
 	hall        *ingest.Hall
 	readBatcher readBatcher
@@ -111,8 +116,9 @@ func Open(options Options) (*Origin, error) {
 	options.Store.OnChange = func(key store.Key) { changes.Add(key, time.Now()) }
 	options.Store.QueueBytes = int64(min(writeQueueTime.Seconds()*options.Node.IngressRate, maxWriteQueueBytes))
 	var keeper atomic.Pointer[checkpoint.Keeper]
+	var lastArchivedFile atomic.Uint32
 	options.Store.KnowsOrders = func() bool { return keeper.Load() != nil && keeper.Load().CheckDeletions() == nil }
-	opened, err := store.Open(options.FileSystem, options.Store, options.Logger)
+	opened, err := store.Open(options.FileSystem, options.getLogOptions(&lastArchivedFile), options.Logger)
 	if err != nil {
 		return nil, err
 	}
@@ -124,26 +130,31 @@ func Open(options Options) (*Origin, error) {
 		egress:       budget.NewLimiter(EgressShare * options.Node.EgressRate),
 		readBatcher:  readBatcher{conns: map[*link.Conn]struct{}{}},
 	}
-	o.checkpoints = newCheckpointDriver(options, opened, loaded)
+	if err := o.openArchive(options, &lastArchivedFile); err != nil {
+		return nil, errors.Join(err, opened.Close())
+	}
+	o.checkpoints = newCheckpointDriver(options, opened, o.archive, loaded)
 	keeper.Store(o.checkpoints.Keeper)
-	liveTable := live.NewOriginTable()
+	o.liveTable = live.NewOriginTable()
 	o.hall = ingest.New(ingest.Options{
-		Node: o.node, Keys: o.keys, Store: newAsynchronousStore(opened, o.outlines), LiveTable: liveTable,
+		Node: o.node, Keys: o.keys, Store: newAsynchronousStore(opened, o.outlines), LiveTable: o.liveTable,
 		Now: time.Now, Logger: o.logger, Registerer: options.Registerer,
-		GetView:         func() *topology.View { return o.directory.GetView() },
-		GetEndedEpoch:   o.checkpoints.GetEndedEpoch,
-		GetBannedEpoch:  o.checkpoints.GetBannedEpoch,
-		IsDeleted:       opened.IsDeleted,
-		IsPeerReachable: func() bool { return o.repairer.IsPeerReachable() },
-		HandleAttach:    func(rate float64) { o.budget.AddBroadcast(rate, time.Now()) },
-		HandleDurable:   options.Store.OnChange,
-		ReadPeerRecent:  o.recentReader.ReadRecent,
+		GetView:          func() *topology.View { return o.directory.GetView() },
+		GetEndedEpoch:    o.checkpoints.GetEndedEpoch,
+		GetBannedEpoch:   o.checkpoints.GetBannedEpoch,
+		IsDeleted:        opened.IsDeleted,
+		IsPeerReachable:  func() bool { return o.repairer.IsPeerReachable() },
+		HandleAttach:     func(rate float64) { o.budget.AddBroadcast(rate, time.Now()) },
+		HandleDurable:    options.Store.OnChange,
+		ReadPeerRecent:   o.recentReader.ReadRecent,
+		ListWithArchived: o.getArchiveLister(),
 	})
 	o.repairer = repair.New(repair.Options{
 		Store: opened, Budget: o.budget, Pacer: o.pacer, Damage: damage, OnRepaired: o.hall.ApplyRepairedRecord,
 		OnFences: o.hall.ApplyFences, Checkpoints: o.checkpoints.Keeper, Logger: o.logger,
+		OnPeerExpiry: o.requestArchiveSweep,
 	})
-	o.liveServer = live.NewServer(liveTable, GetServerOptions(o.node.EgressRate, o.hall.LookUpEnd))
+	o.liveServer = live.NewServer(o.liveTable, GetServerOptions(o.node.EgressRate, o.hall.LookUpEnd))
 	registerMetrics(o, options.Registerer)
 	return o, nil
 }
@@ -188,10 +199,13 @@ func (o *Origin) Serve(ctx context.Context, listener net.Listener, directory Dir
 	repairOptions.Bulk, repairOptions.Timeout = true, repair.LinkTimeout
 	historyOptions.Bulk, historyOptions.Timeout, historyOptions.HeartbeatInterval = true, history.LinkTimeout, history.LinkHeartbeatInterval
 	historyServer := &history.Server{
-		Keys: o.keys, Outlines: o.outlines,
+		Keys: o.keys, Outlines: o.outlines, LiveTable: o.liveTable,
 		Store: o.store, Changes: o.changes, Pacer: o.pacer, HasCaughtUp: o.hasCaughtUp, GetStatus: o.getHistoryStatus,
 		MayLackRecords: o.peerLag.mayLackRecords.Load, GetView: o.directory.GetView, GetComparedPeerID: o.repairer.GetComparedPeerID,
 		GetCheckpoint: o.checkpoints.Get, WaitForDeletions: o.checkpoints.waitForDeletions,
+	}
+	if o.archive != nil {
+		historyServer.Archive = o.archive.GetView()
 	}
 	serveHistory := func(class history.Class) func(*link.Conn) {
 		return func(conn *link.Conn) {
@@ -219,10 +233,17 @@ func (o *Origin) Serve(ctx context.Context, listener net.Listener, directory Dir
 	tasks.Go(func() { o.runRecentReader(ctx) })
 	tasks.Go(func() { o.runCheckpointTasks(ctx) })
 	tasks.Go(func() { repair.RunScrubber(ctx, o.store, o.pacer, scrubShare*o.node.IngressRate, o.logger) })
+	var archiveErr error
+	if o.archive != nil {
+		tasks.Go(func() {
+			defer cancel()
+			archiveErr = o.runArchive(ctx)
+		})
+	}
 	o.runControlLoop(ctx)
 	cancel()
 	tasks.Wait()
-	return o.store.Close()
+	return errors.Join(archiveErr, o.store.Close())
 }
 
 // runPeerClient keeps a connection to the peer hall until ctx ends.
@@ -354,6 +375,9 @@ func (o *Origin) listFaults() []topology.Fault {
 	}
 	if count := o.store.CountLost(); count > 0 {
 		faults = append(faults, topology.Fault{Kind: topology.FaultRecordsLost, Detail: fmt.Sprintf("has %d records that neither hall can read", count)})
+	}
+	if o.archive != nil {
+		faults = append(faults, o.archive.ListFaults()...)
 	}
 	if !o.repairer.IsComplete() {
 		faults = append(faults, topology.Fault{Kind: topology.FaultIncomplete, Detail: "has yet to copy what it lacks from its peer"})

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -23,6 +24,9 @@ import (
 
 // storeDirectoryName is the subdirectory of the data directory that holds the log and its index.
 const storeDirectoryName = "segments"
+
+// catalogDirectoryName is the subdirectory that holds the catalog of the archive.
+const catalogDirectoryName = "archive"
 
 // The heap is four seconds of payloads, which hold no pointers, so on a large one a collection is cheap and Go's
 // doubling between collections is not. It grows by minHeapGrowth bytes or minCollectionPercent, whichever is more.
@@ -53,6 +57,21 @@ func Run(ctx context.Context, settings config.Node, logger *slog.Logger, registe
 	if err != nil {
 		return err
 	}
+	var archiveOptions *ArchiveOptions
+	catalogPath := filepath.Join(settings.DataDirectory, catalogDirectoryName)
+	if settings.Origin.Archive.Bucket != "" {
+		catalogDisk, err := store.OpenDirectory(catalogPath)
+		if err != nil {
+			return err
+		}
+		defer catalogDisk.Close()
+		archiveOptions = &ArchiveOptions{
+			Settings: settings.Origin.Archive, FileSystem: catalogDisk, GetAnswerTime: directory.GetAnswerTime,
+		}
+	} else if _, err := os.Stat(catalogPath); err == nil {
+		return fmt.Errorf("origin.archive.bucket is not set, and %s lists recordings that may exist only in a bucket; "+
+			"set it, or remove that directory to give them up", catalogPath)
+	}
 	listener, err := net.Listen("tcp", settings.Listen)
 	if err != nil {
 		return fmt.Errorf("listen: %w", err)
@@ -60,7 +79,8 @@ func Run(ctx context.Context, settings config.Node, logger *slog.Logger, registe
 	defer listener.Close()
 	o, err := Open(Options{
 		Node: settings.Describe(topology.RoleOrigin), Keys: keys, FileSystem: disk, Checkpoints: directory,
-		Store: store.Options{RetainFor: settings.Origin.Retention, GetClockLead: directory.GetClockLead}, Logger: logger, Registerer: registerer,
+		Archive: archiveOptions,
+		Store:   store.Options{RetainFor: settings.Origin.Retention, GetClockLead: directory.GetClockLead}, Logger: logger, Registerer: registerer,
 	})
 	if err != nil {
 		return err

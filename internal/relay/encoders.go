@@ -11,6 +11,7 @@ import (
 	"github.com/vokalo-live/vokalo/client"
 	"github.com/vokalo-live/vokalo/internal/config"
 	"github.com/vokalo-live/vokalo/internal/httpserver"
+	"github.com/vokalo-live/vokalo/internal/httpserver/routing"
 	"github.com/vokalo-live/vokalo/internal/media/rtmp"
 	"github.com/vokalo-live/vokalo/internal/media/srt"
 	"github.com/vokalo-live/vokalo/internal/relay/encoder"
@@ -29,7 +30,7 @@ const spoolDirectoryName = "backlog.v1"
 
 // serveEncoders takes stock encoders until ctx ends, and publishes them through
 // this relay's own gateway. They cannot be handed off, so only owned relays take them.
-func (r *relay) serveEncoders(ctx context.Context, node config.Node, mux *http.ServeMux, metrics *encoder.Metrics) error {
+func (r *relay) serveEncoders(ctx context.Context, node config.Node, mux *routing.Mux, metrics *encoder.Metrics) error {
 	settings := node.Relay
 	gateway := encoder.NewLocalListener()
 	localServer := &http.Server{Handler: mux}

@@ -44,6 +44,9 @@ func (r *relay) startLadders(ctx context.Context, settings config.Relay) {
 		return &limited
 	}
 	r.ladders.Pool, r.ladders.SparePool = limitPool(1), limitPool(spareTranscodeShare)
+	r.thumbnailer = pool.NewThumbnailer(func() float64 {
+		return r.Admission.GetThumbnailCores(settings.TranscodeCores)
+	})
 }
 
 func (r *relay) reportLadders(report *topology.Report) {

@@ -1,9 +1,8 @@
 package relay
 
 import (
-	"net/http"
-
 	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/httpserver/routing"
 	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/origin/history"
 	"github.com/vokalo-live/vokalo/internal/relay/delivery"
@@ -16,21 +15,26 @@ import (
 // Replay's reads and files get what is free at the lowest priority, up to maxReplayShare of the link.
 const maxReplayShare = 0.25
 
-// addPlaybackRoutes serves replay, discovery and HEAD requests.
-func (r *relay) addPlaybackRoutes(mux *http.ServeMux, keys *auth.Keys) {
+// addPlaybackRoutes serves replay, pictures, discovery and HEAD requests.
+func (r *relay) addPlaybackRoutes(mux routing.Registrar, keys *auth.Keys) {
 	(&discovery.Server{Self: r.self, GetView: r.directory.GetView, CheckReadiness: r.checkReadiness}).AddRoutes(mux)
+	mux.HandleFunc("POST "+streamPathPrefix+"{stream}/"+reportsName, r.dropReport)
 	addHeadRoutes(mux, r.Edge.CheckAccess)
-	r.replay = replay.NewServer(replay.Options{
+	options := replay.Options{
 		NodeID: r.self.ID, PublicURL: r.self.PublicURL, Keys: keys, GetView: r.directory.GetView,
 		Ledger: r.Admission, GetSpareRate: r.getReplayRate,
-		CountKeptConnections: r.HLS.CountKeptConnections, Logger: r.logger,
-	})
+		CountKeptConnections: r.HLS.CountKeptConnections, CheckAccess: r.Edge.CheckAccess, Logger: r.logger,
+	}
+	if r.thumbnailer != nil {
+		options.Thumbnailer = r.thumbnailer
+	}
+	r.replay = replay.NewServer(options)
 	r.replay.AddRoutes(mux)
 }
 
-// serveSession answers x if it belongs to a running session or to an admitted player of a recording.
+// serveSession answers x if it is a report, or belongs to a running session or to an admitted player of a recording.
 func (r *relay) serveSession(x *delivery.Exchange) bool {
-	return r.replay.ServePlayer(x) || r.ServeSession(x)
+	return r.serveReport(x) || r.replay.ServePlayer(x) || r.ServeSession(x)
 }
 
 // newReplayHandler serves recordings to other relays, after all live media.

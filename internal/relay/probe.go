@@ -4,6 +4,7 @@ import (
 	"net/http"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/httpserver/routing"
 	"github.com/vokalo-live/vokalo/internal/relay/edge"
 	"github.com/vokalo-live/vokalo/internal/relay/hls"
 	"github.com/vokalo-live/vokalo/internal/segment"
@@ -26,7 +27,7 @@ func answerPreflights(handler http.Handler) http.Handler {
 }
 
 // addHeadRoutes answers HEAD where GET would admit a viewer. It checks only the token.
-func addHeadRoutes(mux *http.ServeMux, checkAccess func(token, stream string) *wire.Refusal) {
+func addHeadRoutes(mux routing.Registrar, checkAccess func(token, stream string) *wire.Refusal) {
 	for path, contentType := range map[string]string{"/v1/streams/{stream}/live": edge.ContentType, hls.FormatEntryPath("{stream}"): hls.PlaylistType} {
 		mux.HandleFunc("HEAD "+path, func(w http.ResponseWriter, r *http.Request) {
 			if err := segment.ValidateStreamName(r.PathValue("stream")); err != nil {

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"runtime"
+	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/config"
 	"github.com/vokalo-live/vokalo/internal/httpserver"
 	"github.com/vokalo-live/vokalo/internal/httpserver/intake"
+	"github.com/vokalo-live/vokalo/internal/relay/replay"
 	"github.com/vokalo-live/vokalo/internal/resource"
 )
 
@@ -75,11 +77,17 @@ func (l publicListeners) close() {
 func (r *relay) newPublicServer(handler http.Handler, listeners publicListeners, settings config.Relay, keys *auth.Keys, registerer prometheus.Registerer) *httpserver.PublicServer {
 	return httpserver.NewPublic(httpserver.PublicOptions{
 		Engine: r.Engine, ServeSession: r.serveSession, Serve: r.ServeRequest, Handler: answerPreflights(handler),
-		HasSession: r.HasSession, IsUnknown: r.Edge.IsUnknownTarget, EntryURL: settings.PublicURL,
+		HasSession: r.HasSession, IsUnknown: r.ranksLast, EntryURL: settings.PublicURL,
 		TLS: keys.AddNodeCertificate(listeners.certificate.NewConfig()), GetTicketKeys: keys.DeriveTLSTicketKeys,
 		MaxRequestRate: cmp.Or(settings.MaxRequestRate, defaultMaxRequestRate),
 		Headroom:       r.getIntakeHeadroom(resource.Sample{CoreLimit: 1, DescriptorLimit: resource.GetDescriptorLimit()}), Limiter: r.Limiter, Logger: r.logger, Registerer: registerer,
 	})
+}
+
+// ranksLast reports whether a request for target waits behind every join.
+func (r *relay) ranksLast(target string) bool {
+	return replay.IsPictureTarget(target) || strings.Contains(target, "/"+reportsName+"?") ||
+		r.Edge.IsUnknownTarget(target)
 }
 
 // updateIntake keeps the server's budget at what admitted clients leave, and tells admission what refusals cost.

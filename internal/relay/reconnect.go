@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/config"
+	"github.com/vokalo-live/vokalo/internal/httpserver/routing"
 	"github.com/vokalo-live/vokalo/internal/media"
 	"github.com/vokalo-live/vokalo/internal/media/rtmp"
 	"github.com/vokalo-live/vokalo/internal/wire"
@@ -26,7 +27,7 @@ const (
 )
 
 // serveRTMPServers tells draining relays where they can send their encoders.
-func (r *relay) serveRTMPServers(settings config.Relay, mux *http.ServeMux) {
+func (r *relay) serveRTMPServers(settings config.Relay, mux routing.Registrar) {
 	servers := map[string]string{}
 	publicURL, err := url.Parse(r.self.PublicURL)
 	for scheme, address := range map[string]string{"rtmp": settings.RTMPListen, "rtmps": settings.RTMPSListen} {

@@ -9,19 +9,22 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
-	"net/http"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/config"
 	"github.com/vokalo-live/vokalo/internal/diagnosis"
 	"github.com/vokalo-live/vokalo/internal/directory/agent"
+	"github.com/vokalo-live/vokalo/internal/experience"
 	"github.com/vokalo-live/vokalo/internal/httpserver"
+	"github.com/vokalo-live/vokalo/internal/httpserver/routing"
 	"github.com/vokalo-live/vokalo/internal/link"
+	"github.com/vokalo-live/vokalo/internal/media/transcode"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 	"github.com/vokalo-live/vokalo/internal/relay/encoder"
@@ -43,18 +46,21 @@ const spareDescriptorShare = 0.02
 // relay gives the wired cores their sockets, goroutines and clock.
 type relay struct {
 	*wiring.Relay
-	self      topology.Node
-	logger    *slog.Logger
-	directory *agent.Agent
-	gateway   *gateway.Gateway
-	public    *httpserver.PublicServer
-	replay    *replay.Server
+	self          topology.Node
+	logger        *slog.Logger
+	directory     *agent.Agent
+	gateway       *gateway.Gateway
+	public        *httpserver.PublicServer
+	replay        *replay.Server
+	reports       *experience.Collector
+	reportLimiter *rate.Limiter
 
 	encoders     *encoder.Adapter
 	whip         *whip.Server
 	ingestRelays atomic.Pointer[ingestRelays]
 	encoderCount atomic.Int32
 	ladders      *encoder.Ladders
+	thumbnailer  *transcode.Thumbnailer // nil without ffmpeg
 
 	keys        *auth.Keys
 	certificate *httpserver.Certificate
@@ -88,14 +94,15 @@ func Run(ctx context.Context, node config.Node, logger *slog.Logger, registerer 
 		return err
 	}
 	r.keys, r.certificate = keys, listeners.certificate
-	mux := http.NewServeMux()
+	mux := routing.NewMux("relay", logger)
 	mux.Handle(gateway.Pattern, r.gateway)
 	player.AddRoutes(mux)
+	r.startLadders(serving, node.Relay)
+	r.startReports(serving, registerer)
 	r.addPlaybackRoutes(mux, keys)
 	defer r.HLS.Close()
 	r.public = r.newPublicServer(mux, listeners, node.Relay, keys, registerer)
 	defer r.public.Close()
-	r.startLadders(serving, node.Relay)
 	r.registerMonitoring(registerer)
 	if err := r.serveEncoders(serving, node, mux, encoder.NewMetrics(registerer)); err != nil {
 		return err

@@ -5,11 +5,11 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"net/http"
 	"net/url"
 	"slices"
 
 	"github.com/vokalo-live/vokalo/internal/config"
+	"github.com/vokalo-live/vokalo/internal/httpserver/routing"
 	"github.com/vokalo-live/vokalo/internal/media/webrtcinput"
 	"github.com/vokalo-live/vokalo/internal/relay/whip"
 	"github.com/vokalo-live/vokalo/internal/topology"
@@ -19,7 +19,7 @@ import (
 const maxListedIngestRelays = 8
 
 // serveWHIP takes WebRTC senders until ctx ends. A relay without relay.whip_listen only names others to them.
-func (r *relay) serveWHIP(ctx context.Context, settings config.Relay, mux *http.ServeMux) (err error) {
+func (r *relay) serveWHIP(ctx context.Context, settings config.Relay, mux routing.Registrar) (err error) {
 	r.whip = &whip.Server{
 		Publish: r.encoders.HandleWHIP, ListRelays: r.listIngestRelays, IsDraining: r.isDraining,
 		CheckReconnection: r.directory.CheckReconnection,

@@ -16,8 +16,8 @@ import (
 const (
 	// usableHostShare may be busy before new load is refused. Close to all of it, every process waits for a core at once.
 	usableHostShare = usableCPUShare
-	// That limit applies once a process and its siblings use minSiblingHostShare. The scheduler takes less than that from
-	// any batch work, which must not keep newcomers out.
+	// That limit applies once a process, its siblings and the hypervisor take minSiblingHostShare. The scheduler takes
+	// less than that from any batch work, which must not keep newcomers out. It can take nothing from the hypervisor.
 	minSiblingHostShare = 1.0 / 3
 )
 
@@ -157,7 +157,7 @@ func (m *SiblingMeter) listProcesses() {
 
 func (m *Model) isHostShared() bool {
 	siblings, coreCount := m.sample.Siblings, m.sample.CoreCount
-	return siblings.Count > 0 && coreCount > 0 && m.used+siblings.Cores >= minSiblingHostShare*coreCount
+	return siblings.Count > 0 && coreCount > 0 && m.used+siblings.Cores+m.stolen >= minSiblingHostShare*coreCount
 }
 
 // GetSustainableCores returns the part of GetCoresForElasticWork that each sibling could use at the same time.

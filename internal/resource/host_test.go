@@ -40,6 +40,21 @@ func TestRetriesAreSizedForAnEqualShareOfASharedHost(t *testing.T) {
 	}
 }
 
+func TestEmptyRelayTakesNoNewcomerOnAHostThatStealTimeFills(t *testing.T) {
+	for stolenCores, expectsHeadroom := range map[float64]bool{0: true, 4: false} {
+		p := newTestProcess()
+		p.sample.CoreCount, p.sample.Siblings = 8, Siblings{Count: 5, Cores: 1}
+		for range 20 {
+			p.sample.ForeignTime += 7 * testInterval
+			p.sample.StolenTime += time.Duration(stolenCores * float64(testInterval))
+			p.run(testInterval, Load{}, 0.02, 0, 0, false)
+		}
+		if headroom := p.GetHostHeadroom(Load{}, Load{1}, 1); headroom >= 1 != expectsHeadroom {
+			t.Errorf("with %v cores stolen, headroom = %v, expected at least 1: %t", stolenCores, headroom, expectsHeadroom)
+		}
+	}
+}
+
 func TestLowPriorityWorkLeavesHostHeadroom(t *testing.T) {
 	for _, test := range []struct {
 		name                           string

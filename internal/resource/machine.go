@@ -89,6 +89,7 @@ func (r *systemReader) readMachine(sample *Sample) {
 	busy, stolen := times.busy-r.coreTimes.busy, times.stolen-r.coreTimes.stolen
 	if used := sample.CPUTime - r.cpuTime; coreCount == r.coreCount && busy >= 0 && stolen >= 0 {
 		r.foreignTime += busy + stolen - used
+		r.stolenTime += stolen
 		if !r.isNiced { // otherwise the niced time includes work of the same or a higher priority
 			r.lowPriorityTime += max(times.niced-r.coreTimes.niced, 0)
 		}
@@ -97,6 +98,7 @@ func (r *systemReader) readMachine(sample *Sample) {
 	r.coreTimes, r.coreCount, r.cpuTime = times, coreCount, sample.CPUTime
 	if coreCount > 0 {
 		sample.CoreCount, sample.ForeignTime, sample.LowPriorityTime = float64(coreCount), r.foreignTime, r.lowPriorityTime
+		sample.StolenTime = r.stolenTime
 	}
 }
 

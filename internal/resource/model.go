@@ -48,6 +48,9 @@ const (
 	maxElasticFactor = 2.25
 	// supplySmoothing outlasts the resolution of the kernel's counters, and a burst of another process.
 	supplySmoothing = time.Second
+	// A process uses at most contendedUseShare of what a busy host would give it, unless it is late. That is above
+	// usableCPUShare, so it takes no new load, and below the share at which it sheds load.
+	contendedUseShare = 0.85
 	// A host with spareHostShare of its cores idle makes no process late.
 	spareHostShare = 0.25
 	// minGrantedCores keeps a nearly idle process, whose use says nothing about the supply, from refusing everything
@@ -100,9 +103,10 @@ type Model struct {
 	grantedCores float64
 	isShort      bool     // the latest interval set grantedCores
 	uses         []cpuUse // of the latest learningWindow
+	meanUse      cpuUse   // of uses
 	// Moving averages, in cores.
 	used, waited, foreign float64
-	lowPriority           float64 // a part of foreign
+	lowPriority, stolen   float64 // parts of foreign
 	peakBusyCores         float64 // used+foreign without low-priority work; rises at once
 	measuredLoad          Load    // the load that those averages include
 }
@@ -177,6 +181,7 @@ func (m *Model) learnCPU(latest cpuUse, weight float64) {
 		mean.usedCores += share * use.usedCores
 		mean.elasticCores += share * use.elasticCores
 	}
+	m.meanUse = mean
 	// Elastic work has costs that ElasticTime omits, such as first segments and garbage collection, so the use gives
 	// only bounds of what the load needs.
 	predicted, cores := m.cpu.predict(&mean.load), m.GetCores()
@@ -207,6 +212,7 @@ func (m *Model) observeSupply(previous, current Sample, load *Load) {
 	m.waited += weight * ((current.WaitTime-previous.WaitTime).Seconds()/seconds - m.waited)
 	m.foreign += weight * ((current.ForeignTime-previous.ForeignTime).Seconds()/seconds - m.foreign)
 	m.lowPriority += weight * ((current.LowPriorityTime-previous.LowPriorityTime).Seconds()/seconds - m.lowPriority)
+	m.stolen += weight * ((current.StolenTime-previous.StolenTime).Seconds()/seconds - m.stolen)
 	// Each measurement misses some low-priority work. Siblings count at any priority, since they have viewers too.
 	lowPriorityCores := max(m.lowPriority, current.Siblings.LowPriorityCores)
 	busyCores := m.used + max(m.foreign-lowPriorityCores, min(m.foreign, current.Siblings.Cores))
@@ -217,13 +223,15 @@ func (m *Model) observeSupply(previous, current Sample, load *Load) {
 }
 
 // getSupply returns the cores that the machine has for the process, whatever its quota. That is what the others leave
-// or, if it is more, what its processors would get at the present ratio of running to waiting.
+// or, if it is more, what its processors would get at the present ratio of running to waiting. Waiting alone is no
+// shortage: if the use were the whole supply, the process would shed load, use less, and shed again until it is empty.
 func (m *Model) getSupply() float64 {
 	if m.sample.CoreCount == 0 || m.used <= 0 {
 		return math.Inf(1)
 	}
 	contended := math.Ceil(m.sample.CoreLimit) * m.used / (m.used + m.waited)
-	return max(m.sample.CoreCount-m.foreign, contended, m.used, minGrantedCores)
+	proven := max(m.used, m.meanUse.usedCores) / contendedUseShare
+	return max(m.sample.CoreCount-m.foreign, contended, proven, minGrantedCores)
 }
 
 // GetCoresForElasticWork is GetCores for the budget of elastic work. While the process is on time it may try to use

@@ -235,6 +235,24 @@ func TestLostCPULowersCapacityBeforeWorkIsLate(t *testing.T) {
 	}
 }
 
+func TestWaitingAloneStopsNewLoadAndShedsNone(t *testing.T) {
+	const resumeUsage = 1.1
+	p, load := newTestProcess(), Load{5000}
+	p.sample.CoreCount = 1
+	p.run(20*time.Second, load, 0.1, 0, 0, false)
+	for index := range 20 * time.Second / testInterval {
+		usedCores := [...]float64{0.25, 0.05, 0.05, 0.05}[index%4] // each segment is a burst
+		p.sample.ForeignTime += time.Duration((1 - usedCores) * float64(testInterval))
+		p.run(testInterval, load, usedCores, 0, 2, false)
+		if usage := p.GetUsage(load).CPU; index > 40 && usage > resumeUsage {
+			t.Fatalf("usage is %v after %d intervals on time, expected at most %v", usage, index, resumeUsage)
+		}
+	}
+	if usage := p.GetUsage(load).CPU; usage < 1 {
+		t.Errorf("usage is %v on a full host, expected at least 1", usage)
+	}
+}
+
 func TestReaderCountsStealAndPressureOnItsOwnCores(t *testing.T) {
 	root, now := t.TempDir(), time.Unix(1000, 0)
 	writeFiles(t, root, map[string]string{

@@ -19,6 +19,8 @@ type Sample struct {
 	// CoreCount is 0 if that is not known.
 	CoreCount   float64
 	ForeignTime time.Duration
+	// StolenTime is the hypervisor's part of ForeignTime.
+	StolenTime time.Duration
 	// LowPriorityTime is the part of ForeignTime that is known to have had a lower scheduling priority than the process.
 	LowPriorityTime time.Duration
 	// Siblings have a part of ForeignTime. Meter leaves them 0; the caller sets them.

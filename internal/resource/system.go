@@ -34,7 +34,7 @@ type systemReader struct {
 
 	isCoreAllowed                      func(core int) bool // nil for all
 	coreCount                          int
-	lowPriorityTime                    time.Duration
+	lowPriorityTime, stolenTime        time.Duration
 	isNiced                            bool
 	coreTimes                          coreTimes
 	cpuTime, foreignTime, pressureTime time.Duration

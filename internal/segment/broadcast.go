@@ -1,6 +1,9 @@
 package segment
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 // Limits on what a broadcaster may declare.
 const (
@@ -31,10 +34,15 @@ type Broadcast struct {
 	Epoch      uint32      `json:"epoch"`
 	Format     string      `json:"format"`
 	Renditions []Rendition `json:"renditions"` // in ascending order of Bitrate
+	// Omitted are the renditions above those that a later epoch may add. They are a hint, which is not stored.
+	Omitted []Rendition `json:"omitted,omitempty"`
 }
 
 // Validate checks the format and renditions. It ignores Epoch, which the directory assigns.
 func (b *Broadcast) Validate() error {
+	if len(b.Omitted) > 0 && len(b.Renditions) > 0 {
+		return b.IncludeOmitted().Validate()
+	}
 	if err := validateIdentifier("format", b.Format); err != nil {
 		return err
 	}
@@ -57,6 +65,11 @@ func (b *Broadcast) Validate() error {
 		}
 	}
 	return nil
+}
+
+// IncludeOmitted returns b as it would be with every rendition.
+func (b *Broadcast) IncludeOmitted() *Broadcast {
+	return &Broadcast{Epoch: b.Epoch, Format: b.Format, Renditions: slices.Concat(b.Renditions, b.Omitted)}
 }
 
 // FindRendition returns the index of the rendition called name, or -1.

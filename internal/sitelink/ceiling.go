@@ -90,7 +90,7 @@ func (c *ceiling) updateSlowness(latest pastUse) (isSlow bool) {
 func (c *ceiling) convertSentRate(use pastUse) float64 { return use.sentRate / (1 - c.unsentShare) }
 
 func (c *ceiling) recordSaturation(latest pastUse) {
-	rate := c.convertSentRate(latest)
+	rate := c.convertSentRate(latest) + latest.recordingRate
 	isSettling := latest.at.Sub(c.measuredAt) < settleTime && rate >= deliveredShare*latest.rate
 	switch isSameRate := max(rate, c.rate) < relapseFactor*min(rate, c.rate); {
 	case c.rate > 0 && c.quietTime == 0: // the same saturation

@@ -58,6 +58,8 @@ const (
 	// With a smaller step than minCopyBurstShare gives, short sessions would leave faster than copies are granted.
 	minCopyBurstShare = 0.4
 
+	// Fewer late copies than minLateShare may be those of one slow edge.
+	minLateShare = 0.05
 	// A QueueShare below quietQueueShare shows spare capacity.
 	quietQueueShare = 0.35
 	// Above it the estimate rises by at most maxKnownGrowth in a second.
@@ -97,6 +99,8 @@ type Budget struct {
 	AreCopiesShort bool
 	// ExcessCopyShare of the copies must end.
 	ExcessCopyShare float64
+
+	recordingStep recordingStep
 }
 
 // NewUnlimitedBudget returns the budget of a relay whose viewers do not cross the link.
@@ -112,6 +116,7 @@ func NewUnlimitedBudget() Budget {
 type pastUse struct {
 	at                                   time.Time
 	rate, sentRate, burstRate, largeRate float64
+	recordingRate                        float64
 }
 
 // Estimator derives a Budget from the link's load and queue.
@@ -141,9 +146,10 @@ func (e *Estimator) Observe(now time.Time, use topology.SiteLinkUse, isAfterCut 
 	latest := pastUse{
 		at: now, rate: copyRate + float64(use.ViewerRate), sentRate: float64(use.SentRate),
 		burstRate: float64(use.BurstRate), largeRate: float64(max(use.LargeRate, use.BurstRate)),
+		recordingRate: float64(use.RecordingRate),
 	}
 	past := e.recordUse(now, latest)
-	queueShare := use.QueueShare
+	queueShare := getQueueShare(use)
 	isSlow := e.ceiling.updateSlowness(latest)
 	if !use.IsMeasured {
 		queueShare = 0
@@ -160,6 +166,7 @@ func (e *Estimator) Observe(now time.Time, use topology.SiteLinkUse, isAfterCut 
 	budget.IsSaturated = e.ceiling.update(latest, past, elapsed, queueShare)
 	if e.DeclaredRate == 0 && use.IsMeasured {
 		e.limitByQueueShare(&budget, past, elapsed)
+		budget.recordingStep = e.planRecordingStep(past)
 	}
 	if e.DeclaredRate > 0 {
 		budget.limitByRate(e.DeclaredRate, e.DeclaredRate)
@@ -180,6 +187,16 @@ func (e *Estimator) Observe(now time.Time, use topology.SiteLinkUse, isAfterCut 
 		budget.ViewerLimits[purpose] = keptShare * max(limit-expectedCopyRate, 0)
 	}
 	return budget
+}
+
+// getQueueShare returns 1 for a link that is full although it does not always queue. The network divides it equally
+// among the connections, so the busiest ones fall behind first, and their media waits in the parents.
+func getQueueShare(use topology.SiteLinkUse) float64 {
+	areCopiesLate := use.LateRate > 0 && float64(use.LateRate) >= minLateShare*float64(use.CopyRate)
+	if areCopiesLate && use.QueueShare > maxQueueShares[PurposeLastResort] {
+		return 1
+	}
+	return use.QueueShare
 }
 
 // expectCopyRate returns the highest recent copyRate. The copies of failed relays return with them, and the viewers

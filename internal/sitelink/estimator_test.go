@@ -289,6 +289,34 @@ func TestSuddenLoadDoesNotRaiseTheEstimateWhileTheLinkQueues(t *testing.T) {
 	}
 }
 
+func TestLateCopiesShowAFullLinkThatDoesNotAlwaysQueue(t *testing.T) {
+	for name, test := range map[string]struct {
+		queueShare float64
+		lateRate   int64
+		expected   bool
+	}{
+		"the busiest connections fall behind": {queueShare: 0.8, lateRate: 150, expected: true},
+		"all keep up":                         {queueShare: 0.8},
+		"one edge is slow":                    {queueShare: 0.8, lateRate: 20},
+		"a region's backhaul is slow":         {queueShare: 0.6, lateRate: 300},
+	} {
+		share, now := NewShare(Config{RelayRate: relayRate}), time.Unix(1000, 0)
+		reportUse := func(lateRate int64) *topology.Report {
+			return &topology.Report{SiteLink: &topology.SiteLinkReport{SiteLinkUse: topology.SiteLinkUse{
+				CopyRate: 500, SentRate: 470, LateRate: lateRate, QueueShare: test.queueShare, IsMeasured: true,
+			}}}
+		}
+		for range 4 * time.Second / tickInterval {
+			now = now.Add(tickInterval)
+			share.SetHint(now, SumReports([]*topology.Report{reportUse(0), reportUse(test.lateRate)}))
+			share.Observe(now, &Evidence{})
+		}
+		if actual := share.GetBudget().AreCopiesShort; actual != test.expected {
+			t.Errorf("%s: AreCopiesShort = %v, expected %v", name, actual, test.expected)
+		}
+	}
+}
+
 func TestDeclaredRateOpensAtOnce(t *testing.T) {
 	site := newTestSite(10_000, 1)
 	site.DeclaredRate = 10_000

@@ -44,6 +44,8 @@ type Share struct {
 	samples []ownSample // oldest first
 	cutAt   time.Time
 
+	recordings recordingMeter
+
 	areSubscribersUnsteady bool
 	excessSince, endedAt   time.Time // of the first and the latest round of endings
 
@@ -76,8 +78,12 @@ type Evidence struct {
 	CopyRates, ViewerRates map[string]float64 // by stream
 	// QueueShares has the share of the time in which each subscriber outside the site has seen a queue.
 	QueueShares []float64
+	// LateRate is topology.SiteLinkUse.LateRate.
+	LateRate float64
 	// SentSize is the total of the wire bytes written for both.
 	SentSize float64
+	// RecordingSize is that of the recordings which this relay has sent, or let its children read from the halls.
+	RecordingSize float64
 	// IsCut says that most of the subscribers are silent.
 	IsCut bool
 	// AreSubscribersUnsteady says that most of them find several sources late, and not only this relay.
@@ -96,6 +102,8 @@ func (s *Share) Observe(now time.Time, evidence *Evidence) {
 	s.areSubscribersUnsteady = evidence.AreSubscribersUnsteady
 	s.own = s.sumEvidence(evidence)
 	s.own.SentRate = s.measureSentRate(now, evidence.SentSize)
+	s.recordings.addSample(now, evidence.RecordingSize)
+	s.own.RecordingRate = int64(s.recordings.getRate(0))
 	s.budget = s.Estimator.Observe(now, s.estimateSiteUse(now), now.Sub(s.cutAt) < backlogTime)
 }
 
@@ -112,6 +120,7 @@ func (s *Share) measureSentRate(now time.Time, size float64) int64 {
 // sumEvidence adds integers, so that the order of a map does not decide the result.
 func (s *Share) sumEvidence(evidence *Evidence) (use topology.SiteLinkUse) {
 	use.QueueShare, use.IsMeasured = selectQueueShare(evidence.QueueShares)
+	use.LateRate = int64(evidence.LateRate)
 	rates := map[string]int64{}
 	for stream, rate := range evidence.CopyRates {
 		use.CopyRate += int64(rate)
@@ -148,10 +157,12 @@ func (s *Share) estimateSiteUse(now time.Time) topology.SiteLinkUse {
 	use.ViewerRate = max(use.ViewerRate+addedRate, s.own.ViewerRate)
 	use.BurstRate = max(use.BurstRate+min(addedBurstRate, addedRate), s.own.BurstRate)
 	use.SentRate = max(use.SentRate+int64(float64(s.own.SentRate-s.ownAtHint.SentRate)/s.Weight), s.own.SentRate)
+	use.RecordingRate = s.own.RecordingRate
 	use.LargeRate = min(use.LargeRate, use.CopyRate+use.ViewerRate)
 	if s.own.IsMeasured {
 		use.QueueShare, use.IsMeasured = s.own.QueueShare, true
 	}
+	use.LateRate = s.own.LateRate
 	return use
 }
 

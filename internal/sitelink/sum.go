@@ -33,8 +33,10 @@ func SumReports(reports []*topology.Report) (hint topology.SiteLinkHint) {
 		}
 		hint.CopyRate += site.CopyRate
 		hint.ViewerRate += site.ViewerRate
+		hint.RecordingRate += site.RecordingRate
 		hint.SentRate += site.SentRate
 		hint.LargeRate += site.LargeRate
+		hint.LateRate += site.LateRate
 		burstRates[site.BurstStream] += site.BurstRate
 		if rate := burstRates[site.BurstStream]; rate > hint.BurstRate {
 			hint.BurstRate, hint.BurstStream = rate, site.BurstStream

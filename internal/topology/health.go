@@ -22,6 +22,7 @@ const (
 	FaultDiskSlow            FaultKind = "disk_slow"
 	FaultPeerUnreachable     FaultKind = "halls_disconnected"
 	FaultRecordsLost         FaultKind = "records_lost"
+	FaultArchiveFailing      FaultKind = "archive_failing"
 	// FaultIncomplete means that an origin may lack acknowledged segments. Its problem is origin_out_of_sync.
 	FaultIncomplete FaultKind = "origin_incomplete"
 	// FaultDuplicateNode is added by the directory, while it refuses a second process with the node's certificate.

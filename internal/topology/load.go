@@ -2,6 +2,7 @@ package topology
 
 import (
 	"errors"
+	"strings"
 	"time"
 )
 
@@ -35,6 +36,10 @@ type Report struct {
 	QueuedBroadcasters int     `json:"queued_broadcasters,omitempty"`
 	// ServedWait is the age of the viewers' tickets that the relay serves next. It is 0 if it has no queue, or can take no more redirects.
 	ServedWait time.Duration `json:"served_wait,omitempty"`
+	// Waits has the queued viewers that any relay could serve, without those that pass the queue.
+	Waits WaitHistogram `json:"waits,omitempty"`
+	// TurnoverRate is what departures free for them in a second.
+	TurnoverRate int64 `json:"turnover,omitempty"`
 	// UnansweredRate estimates what the viewers would request whose connections this relay closes for lack of CPU or link rate.
 	UnansweredRate float64 `json:"unanswered_rate,omitempty"`
 
@@ -72,10 +77,12 @@ type Report struct {
 
 	// UpgradedBefore repeats the latest Loads.UpgradedBefore in Unix milliseconds, so that it outlives a leader.
 	UpgradedBefore int64 `json:"upgraded_before,omitempty"`
-	// UpgradeStep is the Loads.UpgradedBefore that would upgrade one in UpgradeStepCount of the relay's HLS sessions
-	// that wait for it, or 0 if none does. UpgradeFree is the rate that is free for upgrades.
-	UpgradeStep int64   `json:"upgrade_step,omitempty"`
-	UpgradeFree float64 `json:"upgrade_free,omitempty"`
+	// UpgradeBacklog is nil if no HLS session waits for an upgrade. UpgradeFree is the rate that is free for upgrades,
+	// and is negative by what the relay lacks for the newcomers that it expects.
+	UpgradeBacklog *UpgradeBacklog `json:"upgrade_backlog,omitempty"`
+	UpgradeFree    float64         `json:"upgrade_free,omitempty"`
+	// UpgradeStep replaces UpgradeBacklog in release 0001eadc. A quarter of those sessions began before it.
+	UpgradeStep int64 `json:"upgrade_step,omitempty"`
 
 	Checkpoint *CheckpointReport `json:"checkpoint,omitempty"` // of an origin
 	// AcceptsEpochRanges is set by an origin that opens every epoch of a grant. Release 0001eadc opens only the first.
@@ -136,6 +143,9 @@ type StreamReport struct {
 	AwaitsUpgrade bool `json:"awaits_upgrade,omitempty"`
 }
 
+// CompareStreamReports orders reports by name.
+func CompareStreamReports(a, b StreamReport) int { return strings.Compare(a.Stream, b.Stream) }
+
 // BitrateRange is the declared bit/s of a broadcast's lowest and highest renditions. Its zero value means unknown.
 type BitrateRange struct {
 	Lowest  uint64 `json:"low"`
@@ -160,15 +170,15 @@ type Loads struct {
 	// Relays lists every usable relay of a small cluster. In a large one it is a
 	// fresh sample: a uniform part, plus some of the receiver's region, of the central tier and of the free cloud relays.
 	Relays              []RelayLoad
-	QueuedRate          float64       // of the whole cluster
-	ReserveUsed, Refill float64       // sums of the Report fields over the whole cluster, the first with DisplacedRate
-	ClusterTime         time.Time     // the median of the relays' clocks of tickets, as of ReceivedAt; zero if unknown
-	FreeCloudCount      int           // cloud relays with free capacity, of which Relays may list only some
-	NextCapacityIn      time.Duration // until the next cloud node is expected; 0 if none is booting
-	ReceivedAt          time.Time     // by the receiver's monotonic clock
+	QueuedRate          float64   // of the whole cluster
+	ReserveUsed, Refill float64   // sums of the Report fields over the whole cluster, the first with DisplacedRate
+	ClusterTime         time.Time // the median of the relays' clocks of tickets, as of ReceivedAt; zero if unknown
+	FreeCloudCount      int       // cloud relays with free capacity, of which Relays may list only some
+	ReceivedAt          time.Time // by the receiver's monotonic clock
 	// UpgradedBefore is a reading of the clock of tickets, or zero. Since then the cluster has had the capacity to upgrade
 	// every viewer. HLS sessions that began before it have their requested rendition, and later ones that of their ticket.
 	UpgradedBefore time.Time
+	Queue          QueueHint
 	CDN            CDNHint
 	SiteLink       SiteLinkHint
 	Health         HealthHint
@@ -176,6 +186,3 @@ type Loads struct {
 
 // ErrRevoked reports a publish token that was issued before its stream's key was revoked.
 var ErrRevoked = errors.New("the stream key has been revoked")
-
-// UpgradeStepCount is the inverse of the share of the waiting HLS sessions that Report.UpgradeStep covers.
-const UpgradeStepCount = 4

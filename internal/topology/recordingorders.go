@@ -34,6 +34,16 @@ func (d Deletion) GetOrders() RecordingOrders {
 	return *d.Orders
 }
 
+// HasOrders reports whether any of deletions has an order.
+func HasOrders(deletions map[string]Deletion) bool {
+	for _, deletion := range deletions {
+		if deletion.GetOrders().Count() > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // replaces reports whether d is a later state of its stream than other.
 func (d Deletion) replaces(other Deletion) bool {
 	switch {

@@ -7,11 +7,15 @@ type SiteLinkUse struct {
 	ViewerRate int64 `json:"viewers,omitempty"` // of the central relays' own viewers
 	// SentRate has been written for both in the latest second. It is lower than their sum while the link is short.
 	SentRate int64 `json:"sent,omitempty"`
+	// RecordingRate has been sent beside SentRate in the latest 3 s. It reserves nothing.
+	RecordingRate int64 `json:"recordings,omitempty"`
 	// BurstRate is the part of both that belongs to BurstStream, the stream with the highest such rate.
 	BurstRate   int64  `json:"burst,omitempty"`
 	BurstStream string `json:"burst_stream,omitempty"`
 	// LargeRate is the part of both that belongs to streams whose segments are large enough to queue.
 	LargeRate int64 `json:"large,omitempty"`
+	// LateRate is the part of CopyRate whose subscribers lag by a segment or more.
+	LateRate int64 `json:"late,omitempty"`
 	// QueueShare is the share of the time in which the link has queued. It is valid only with IsMeasured.
 	QueueShare float64 `json:"queue_share,omitempty"`
 	IsMeasured bool    `json:"measured,omitempty"`

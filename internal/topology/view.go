@@ -67,6 +67,8 @@ type Node struct {
 	HasInvalidCertificate bool `json:"invalid_certificate,omitempty"`
 	// RequiresPlaybackToken is the relay's own setting. Its activation sets the cluster's policy to PlaybackToken.
 	RequiresPlaybackToken bool `json:"requires_playback_token,omitempty"`
+	// HasFFmpeg is set for a relay with the setting relay.ffmpeg, which the others ask for thumbnails.
+	HasFFmpeg bool `json:"ffmpeg,omitempty"`
 }
 
 // GetResumeURL returns the base URL at which admitted clients reach n ahead of newcomers.

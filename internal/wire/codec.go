@@ -44,12 +44,16 @@ func (e *Encoder) PutString(value string) {
 	e.buffer = append(e.buffer, value...)
 }
 
-// PutBroadcast appends a broadcast's description.
+// PutBroadcast appends a broadcast's description, without Omitted.
 func (e *Encoder) PutBroadcast(b *segment.Broadcast) {
 	e.PutUint(uint64(b.Epoch))
 	e.PutString(b.Format)
-	e.PutUint(uint64(len(b.Renditions)))
-	for _, r := range b.Renditions {
+	e.putRenditions(b.Renditions)
+}
+
+func (e *Encoder) putRenditions(renditions []segment.Rendition) {
+	e.PutUint(uint64(len(renditions)))
+	for _, r := range renditions {
 		e.PutString(r.Name)
 		e.PutUint(r.Bitrate)
 		e.PutString(r.Codecs)
@@ -168,13 +172,16 @@ func (d *Decoder) GetRest() []byte { return d.rest }
 
 // GetBroadcast reads what PutBroadcast wrote. It does not validate the values.
 func (d *Decoder) GetBroadcast() segment.Broadcast {
-	b := segment.Broadcast{Epoch: d.GetUint32(), Format: d.GetString()}
+	return segment.Broadcast{Epoch: d.GetUint32(), Format: d.GetString(), Renditions: d.getRenditions()}
+}
+
+func (d *Decoder) getRenditions() (renditions []segment.Rendition) {
 	for range d.GetBoundedUint(segment.MaxRenditions) {
-		b.Renditions = append(b.Renditions, segment.Rendition{
+		renditions = append(renditions, segment.Rendition{
 			Name: d.GetString(), Bitrate: d.GetUint(), Codecs: d.GetString(), Width: d.GetUint32(), Height: d.GetUint32(),
 		})
 	}
-	return b
+	return renditions
 }
 
 // GetChunk reads what PutChunk wrote into c, reusing c.Parts.

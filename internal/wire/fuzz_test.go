@@ -38,6 +38,7 @@ func FuzzNodeMessages(f *testing.F) {
 		checkStable(t, body, ParseClose, Close.AppendFrame)
 		checkStable(t, body, ParseEndResult, EndResult.AppendFrame)
 		checkStable(t, body, ParseTimelineUpdate, TimelineUpdate.AppendFrame)
+		checkStable(t, body, ParseStreamOmitted, StreamOmitted.AppendFrame)
 		checkStable(t, body, ParseSubscribe, Subscribe.AppendFrame)
 		checkStable(t, body, ParseRequest, Request.AppendFrame)
 		checkStable(t, body, ParseReserve, Reserve.AppendFrame)

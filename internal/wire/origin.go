@@ -53,9 +53,13 @@ func (m Open) AppendFrame(buffer []byte) []byte {
 	e.PutBool(m.Ladder.AcceptLower)
 	e.PutUint(m.Ladder.FullBitrate)
 	e.PutUint(uint64(m.Ladder.Continues))
-	if m.Ladder.IsWithdrawal || m.Ladder.EndedInputAge > 0 {
+	hasOmitted := len(m.Broadcast.Omitted) > 0
+	if m.Ladder.IsWithdrawal || m.Ladder.EndedInputAge > 0 || hasOmitted {
 		e.PutBool(m.Ladder.IsWithdrawal)
 		e.PutDuration(m.Ladder.EndedInputAge)
+	}
+	if hasOmitted {
+		e.putRenditions(m.Broadcast.Omitted)
 	}
 	return e.EndFrame()
 }
@@ -74,6 +78,9 @@ func ParseOpen(frame Frame) (Open, error) {
 	}
 	if len(d.GetRest()) > 0 {
 		m.Ladder.EndedInputAge = d.GetDuration()
+	}
+	if len(d.GetRest()) > 0 {
+		m.Broadcast.Omitted = d.getRenditions()
 	}
 	return m, d.Err()
 }

@@ -8,8 +8,8 @@
 
 **Fix:** The periodic requests no longer work, since 73d49196 refuses a reopening after a later grant. `checkOnAir` now also refuses an epoch that an origin reports as ended. Without a report of the epoch, it waits until each origin of the shard that is alive has [looked up the stored end](end-lost-at-restart-of-halls.md), so the length of the outage does not matter. It does not wait for origins that are down, since a reopening in an outage of both halls would then lose its backlog.
 
-**Still open:** An end that only halls which are down know of cannot be seen, so the token then gets a grant. Only the stream's latest broadcaster can use this, and an operator's end or a revocation stops it. `TestExpiredTokenDoesNotReopenAShowWhileItsHallsAreDown` is skipped while that lasts. Refusing the grant was not tried again, since it loses media.
+**Second fix:** An end that only halls which are down know of cannot be seen, so the token still got a grant, and refusing that loses media. The directory need not decide it: nothing is stored until a hall is back. A grant for an expired token now names the epoch that it continues, and a hall refuses it if that epoch or a later one has ended. A further grant inherits that epoch, or two requests would evade the check. This also covers the 2 s before a running hall reports an end. Having gateways report ends was rejected, since they would have to repeat them for the whole outage, to every new leader.
 
 **Cost:** With an expired token, a reopening just after a restart of the halls can wait about 3 s longer.
 
-**Tests:** `TestExpiredTokenDoesNotReopenAShowWhoseEndIsStored`, `TestNewLeaderAwaitsTheStoredEndOfEachHall`, `storage/expired-token-reopens-ended-show.py`.
+**Tests:** `TestExpiredTokenDoesNotReopenAShowWhoseEndIsStored`, `TestNewLeaderAwaitsTheStoredEndOfEachHall`, `TestGrantsForAnExpiredTokenNameTheEpochThatTheyContinue`, `TestEndFencesTheGrantOfAnExpiredToken`, `storage/expired-token-reopens-ended-show.py`, also with `TRIGGER=halls`.

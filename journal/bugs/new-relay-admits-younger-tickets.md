@@ -1,4 +1,4 @@
-# A new relay's capacity goes to younger tickets too (open)
+# A new relay's capacity goes to younger tickets too
 
 **Found by:** a model testing the core.
 
@@ -6,7 +6,7 @@
 
 **Cause:** By reading: `getSupply` counts free capacity as the supply of one second, so it goes to the oldest of those who retry in that second. The other old tickets are still waiting for their hints.
 
-**Fix:** None was kept. Keeping the capacity for them leaves it unused for up to one hint, which is 15 s in a large surge.
+**Fix:** [The cluster's histogram of waits](../queue-order.md). Two earlier attempts were not kept. Keeping the capacity for them leaves it unused for up to one hint, which is 15 s in a large surge.
 
 | Attempt | The script | Goodput of `vokalo plan scenarios/flash-sale.yaml`, 40 to 160 s, seeds 101 and 77 |
 | --- | --- | --- |
@@ -18,4 +18,4 @@ The first confirms the cause. Its reach is 0.960 and 0.963, against 0.961 and 0.
 
 **Cost:** None.
 
-**Tests:** `test/faults/history/new-relay-admits-younger-tickets.py`, an expected failure.
+**Tests:** `test/faults/history/new-relay-admits-younger-tickets.py`, and `TestNewCapacityGoesToTheClustersOldestTickets`.

@@ -8,7 +8,7 @@
 | A site cut at 90% ingress | Seeds 260 and 612 on d20cf33b: 3 and 2 misses, 10 to 12 s after a cut of 3 s | The ingress queues for 15 to 19 s, and broadcasters that lag by 0.75 s skip a segment |
 | An edge loses its upstreams beside a backhaul that is 80% used | Seed 420 on d20cf33b: 7 misses | See `moves-fill-a-backhaul.md` |
 | Both halls restart 0.3 s apart, beside edges of 0.05 cores | Misses in 2 of 40 seeds, since `filled-hole-is-sent-late.md` | In seed 21 the second hall is killed after it has sent a segment to only some parents. It has stored that segment, so the gateway requests no resend, and a hall shows nothing from its disk or from repair |
-| An edge's link falls to a tenth in a full cluster with 40% HLS players | 9 and 70 misses beyond the allowance, in two of four seeds | Not traced |
+| An edge's link falls to a tenth in a full cluster with 40% HLS players | 9 and 70 misses beyond the allowance, in two of four seeds | The slow edge [admitted the queue](../slow-link-detection.md#a-link-at-a-tenth-admitted-the-queue), which is fixed. [A few misses](hls-remaining-leads.md) remain on real processes |
 
 **Fix:** The two files that the table names remove one cause each. Showing a stored segment again needs either a hall that reads its disk for the live cache, or a gateway that delays the ack; neither was tried.
 

@@ -10,17 +10,17 @@ import (
 	"time"
 )
 
-// oversizedViewerCount viewers at the highest of oversizedBitrates need more than all relays' links together.
+// oversizedViewerCount viewers at the top of oversizedLadder need more than all relays' links together.
 const oversizedViewerCount = 60
 
 var (
-	raisedBitrates    = []int{30000, 60000, 120000}
-	oversizedBitrates = []int{24000, 48000, 1200000}
+	raisedLadder    = newLadder(30000, 60000, 120000)
+	oversizedLadder = newLadder(24000, 48000, 1200000)
 )
 
-func (w *workload) takeOverStream(stream string, bitrates []int, random *rand.Rand) {
+func (w *workload) takeOverStream(stream string, renditions ladder, random *rand.Rand) {
 	previous := w.publishers[stream]
-	w.publishers[stream] = w.startPublisherWithBitrates(w.clientContext, stream, "", bitrates)
+	w.publishers[stream] = w.startPublisherWithLadder(w.clientContext, stream, "", renditions)
 	w.waitForOutcome(previous, "superseded")
 	w.waitUntilAcked(w.publishers[stream])
 	w.probeAttach("superseded grant", previous.stream, previous.grant, "superseded", random)
@@ -55,7 +55,7 @@ func (w *workload) declareOversizedBitrates(random *rand.Rand) {
 	var answer *response
 	w.waitUntil("the oversized takeover is answered", func() bool {
 		r := w.buildIngestRequest("probe", stream, granted.Grant, url.Values{})
-		r.header.Set("Vokalo-Broadcast", formatBroadcastHeader(oversizedBitrates))
+		r.header.Set("Vokalo-Broadcast", oversizedLadder.formatHeader())
 		answer = w.raceRequests(ctx, r, w.listCandidates(random), 400*time.Millisecond)
 		return answer != nil && answer.Code != "unavailable"
 	})
@@ -71,7 +71,7 @@ func (w *workload) declareOversizedBitrates(random *rand.Rand) {
 	w.waitUntil("a viewer is told that the broadcaster is reconnecting", func() bool {
 		return slices.ContainsFunc(viewers, func(v *viewer) bool { return v.isInterrupted.Load() })
 	})
-	second := w.startPublisherWithBitrates(ctx, stream, "", oversizedBitrates)
+	second := w.startPublisherWithLadder(ctx, stream, "", oversizedLadder)
 	w.waitUntilAcked(second)
 	lastIndex := uint64(4)
 	if *timelinessFlag {
@@ -105,7 +105,7 @@ func (w *workload) endStreamLate(*rand.Rand) {
 	p.isLate.Store(true)
 	w.waitUntilAcked(p)
 	p.shouldEnd.Store(true)
-	w.waitForOutcome(p, "finished")
+	w.waitForOutcome(p, outcomeFinished)
 	w.waitUntil(v.name+" is told of the end", v.isFinished.Load)
 }
 
@@ -137,7 +137,7 @@ func (w *workload) resumeAfterEnd(*rand.Rand) {
 	w.waitUntil(v.name+" has disconnected", v.isFinished.Load)
 	w.waitUntilAcked(p)
 	p.shouldEnd.Store(true)
-	w.waitForOutcome(p, "finished")
+	w.waitForOutcome(p, outcomeFinished)
 	time.Sleep(time.Second) // for the end to reach the relays, so that the answer is 410
 	v.isFinished.Store(false)
 	w.clients.Go(func() { v.watchStream(w.clientContext) })

@@ -10,6 +10,9 @@ import (
 
 const (
 	maxDelay = 4 * time.Second
+	// minExpiryTime is the 30 s for which viewers wait for a publisher, less the time in which it notes that it has
+	// left.
+	minExpiryTime = 30*time.Second - 500*time.Millisecond
 	// maxPublisherSilence is the time after which a silent publisher no longer keeps its relay from being removed.
 	maxPublisherSilence = 16 * time.Second
 )
@@ -20,14 +23,20 @@ type check func(history []event, report reportFunc)
 type reportFunc func(e event, format string, arguments ...any)
 
 var safetyChecks = map[string]check{
-	"durability": checkDurability, "ack_timing": checkAckTiming, "content": checkContent, "order": checkOrder,
-	"end": checkEnd, "rendition": checkRendition, "session": checkSession, "hint": checkHint, "removal": checkRemoval,
-	"epoch": checkEpoch, "protocol": checkProtocol, "coverage": checkCoverage,
-	"part_order": checkPartOrder, "part_content": checkPartContent, "playlist": checkPlaylists, "hls_content": checkHLSContent,
+	"durability": checkDurability, "ack_timing": checkAckTiming, "acks": checkAcks, "content": checkContent,
+	"order": checkOrder, "end": checkEnd, "rendition": checkRendition, "session": checkSession, "hint": checkHint,
+	"removal": checkRemoval, "epoch": checkEpoch, "protocol": checkProtocol,
+	"part_order": checkPartOrder, "part_content": checkPartContent,
+	"playlist": checkPlaylists, "hls_content": checkHLSContent, "hls_numbers": checkHLSNumbers,
+	"hls_rendition": checkHLSRendition, "estimate": checkEstimates, "queue_order": checkQueueOrder, "join": checkJoins,
+	"listing": checkListings, "deletion": checkDeletions, "input": checkInputs, "replay": checkReplays,
 }
 
-// singleFaultChecks hold only while one node fails at a time.
-var singleFaultChecks = map[string]check{"timeliness": checkTimeliness, "hls_session": checkHLSSession}
+// singleFaultChecks hold only while one node fails at a time, or as far as the windows' allowances say.
+var singleFaultChecks = map[string]check{
+	"deadline": checkDeadlines, "displacement": checkDisplacements,
+	"hls_deadline": checkHLSDeadlines, "hls_session": checkHLSSession,
+}
 
 func listViolations(c check, history []event) (violations []string) {
 	c(history, func(e event, format string, arguments ...any) {
@@ -44,6 +53,28 @@ type segmentKey struct {
 
 func (e event) getKey() segmentKey { return segmentKey{e.Stream, e.Sequence, e.Rendition} }
 
+type epochKey struct {
+	stream string
+	epoch  uint64
+}
+
+func (e event) getEpochKey() epochKey { return epochKey{e.Stream, e.Sequence >> 32} }
+
+func formatSequence(sequence uint64) string {
+	return fmt.Sprintf("%d:%d", sequence>>32, uint32(sequence))
+}
+
+// indexAckTimes has the first ack of each segment, under the key of its rendition 0.
+func indexAckTimes(history []event) map[segmentKey]time.Duration {
+	ackTimes := map[segmentKey]time.Duration{}
+	for _, e := range slices.Backward(history) {
+		if e.Kind == kindAcked {
+			ackTimes[e.getKey()] = e.At
+		}
+	}
+	return ackTimes
+}
+
 func indexSentSegments(history []event) map[segmentKey]event {
 	sent := map[segmentKey]event{}
 	for _, e := range history {
@@ -52,48 +83,6 @@ func indexSentSegments(history []event) map[segmentKey]event {
 		}
 	}
 	return sent
-}
-
-// checkDurability requires every rendition of every acked segment in each hall.
-func checkDurability(history []event, report reportFunc) {
-	halls := map[segmentKey][]string{}
-	for _, e := range history {
-		if e.Kind == kindStored && !slices.Contains(halls[e.getKey()], e.Node) {
-			halls[e.getKey()] = append(halls[e.getKey()], e.Node)
-		}
-	}
-	for _, e := range history {
-		for rendition := range renditionNames {
-			if holders := halls[segmentKey{e.Stream, e.Sequence, rendition}]; e.Kind == kindAcked && len(holders) != 2 {
-				report(e, "rendition %d of an acked segment is stored only in %v", rendition, holders)
-			}
-		}
-	}
-}
-
-// checkAckTiming refuses an ack if the segment was incomplete, or if a hall was down from before it was sent.
-func checkAckTiming(history []event, report reportFunc) {
-	sendTimes, downTimes := map[segmentKey]time.Duration{}, map[string]time.Duration{}
-	for _, e := range history {
-		switch e.Kind {
-		case kindSent:
-			sendTimes[e.getKey()] = e.At
-		case kindHallDown:
-			downTimes[e.Node] = e.At
-		case kindHallUp:
-			delete(downTimes, e.Node)
-		case kindAcked:
-			sendTime, isSent := sendTimes[e.getKey()]
-			if !isSent {
-				report(e, "ack of a segment that was not sent completely")
-			}
-			for hall, downTime := range downTimes {
-				if downTime < sendTime {
-					report(e, "ack of a segment sent at %v, although %s is down since %v", sendTime, hall, downTime)
-				}
-			}
-		}
-	}
 }
 
 // checkContent compares the bytes and times of each received or stored segment with what was sent.
@@ -106,41 +95,104 @@ func checkContent(history []event, report reportFunc) {
 	}
 }
 
-// checkOrder requires each segment and gap to start at the viewer's cursor plus one, across connections.
+// checkOrder requires each segment and gap to start at the viewer's cursor plus one, across connections, and each
+// segment to be of the epoch of the latest session record.
 func checkOrder(history []event, report reportFunc) {
-	cursors := map[string]uint64{}
+	cursors, epochs := map[string]uint64{}, map[string]uint64{}
 	for _, e := range history {
+		if e.Kind == kindJoined || e.Kind == kindSession {
+			epochs[e.Client] = e.Sequence >> 32
+		}
 		if e.Kind != kindSegment && e.Kind != kindGap {
 			continue
 		}
 		if cursor, hasCursor := cursors[e.Client]; hasCursor && e.Sequence != cursor+1 || e.Kind == kindGap && e.Last < e.Sequence {
 			report(e, "duplicate, reordering or unmarked gap after cursor %d", cursor)
 		}
+		if epoch, hasSession := epochs[e.Client]; hasSession && e.Kind == kindSegment && e.Sequence>>32 != epoch {
+			report(e, "the session record has the ladder of epoch %d", epoch)
+		}
 		cursors[e.Client] = max(e.Sequence, e.Last)
 	}
 }
 
-// checkEnd allows an end only once the broadcast was ended. The end record or the 410 must follow a segment or a gap that
-// covers the last segment sent or, after an operator's end, the last one acked before it.
-func checkEnd(history []event, report reportFunc) {
-	cursors, lastSent, lastAcked, lastOwed := map[string]uint64{}, map[string]uint64{}, map[string]uint64{}, map[string]uint64{}
+// broadcastEnd is an end record, an operator's end, a deletion, or the expiry of a broadcast whose publisher has left.
+type broadcastEnd struct {
+	at              time.Duration
+	epoch, lastOwed uint64
+}
+
+// indexEnds lists each stream's ends. Viewers are owed the last segment that was sent before an end record that
+// follows every ack, and otherwise the last one that was acked.
+func indexEnds(history []event) map[string][]broadcastEnd {
+	ends, lastSent, lastAcked := map[string][]broadcastEnd{}, map[string]uint64{}, map[string]uint64{}
 	for _, e := range history {
+		switch {
+		case e.Kind == kindSent:
+			lastSent[e.Stream] = max(lastSent[e.Stream], e.Sequence)
+			// Only an expiry lies ahead, and a later epoch cancels it.
+			ends[e.Stream] = slices.DeleteFunc(ends[e.Stream], func(end broadcastEnd) bool {
+				return end.at > e.At && end.epoch < e.Sequence>>32
+			})
+		case e.Kind == kindAcked:
+			lastAcked[e.Stream] = max(lastAcked[e.Stream], e.Sequence)
+		case e.Kind == kindEndSent && e.Detail == "":
+			ends[e.Stream] = append(ends[e.Stream], broadcastEnd{e.At, e.Sequence >> 32, lastSent[e.Stream]})
+		case e.Kind == kindEndSent:
+			ends[e.Stream] = append(ends[e.Stream], broadcastEnd{e.At, e.Sequence >> 32, lastAcked[e.Stream]})
+		case e.Kind == kindFinished && e.Detail == outcomeLeft:
+			ends[e.Stream] = append(ends[e.Stream],
+				broadcastEnd{e.At + minExpiryTime, e.Sequence >> 32, lastAcked[e.Stream]})
+		case e.Kind == kindDeleted:
+			ends[e.Stream] = append(ends[e.Stream], broadcastEnd{at: e.Since, epoch: e.Sequence >> 32})
+		}
+	}
+	return ends
+}
+
+// checkEnd allows an end only once the viewer's epoch or a later one was ended, or an exempt fault has outlasted the
+// time of an expiry. The end record or the 410 must follow a segment or a gap that covers what the viewer is owed, and
+// every segment up to that epoch that is ever acked.
+func checkEnd(history []event, report reportFunc) {
+	ends, windows := indexEnds(history), indexWindows(history)
+	ackTimes, sent := indexAckTimes(history), indexSentSegments(history)
+	progressTimes := map[string]time.Duration{} // of each viewer's join or latest segment
+	cursors, joins, epochs := map[string]uint64{}, map[string]event{}, map[string]uint64{}
+	for _, e := range history {
+		if e.Kind == kindJoined || e.Kind == kindSegment {
+			progressTimes[e.Client] = e.At
+		}
 		switch e.Kind {
+		case kindJoined:
+			joins[e.Client], epochs[e.Client] = e, e.Sequence>>32
+		case kindSession:
+			epochs[e.Client] = e.Sequence >> 32
 		case kindSegment, kindGap:
 			cursors[e.Client] = max(e.Sequence, e.Last)
-		case kindSent:
-			lastSent[e.Stream] = max(lastSent[e.Stream], e.Sequence)
-		case kindAcked:
-			lastAcked[e.Stream] = max(lastAcked[e.Stream], e.Sequence)
-		case kindEndSent:
-			if lastOwed[e.Stream] = lastSent[e.Stream]; e.Detail != "" {
-				lastOwed[e.Stream] = lastAcked[e.Stream]
-			}
 		case kindEnded:
-			if last, isEnded := lastOwed[e.Stream]; !isEnded {
+			cursor, hasCursor := cursors[e.Client]
+			next := segmentKey{e.Stream, cursor + 1, 0}
+			_, isNextStored := ackTimes[next]
+			if isVideoStream(e.Stream) { // its encoders record no end
+				if _, isNextStored = sent[next]; isNextStored && uint32(next.sequence) != 0 {
+					report(e, "the end conceals the stored sequence %s", formatSequence(next.sequence))
+				}
+				continue
+			}
+			endIndex := slices.IndexFunc(ends[e.Stream], func(end broadcastEnd) bool {
+				return end.at <= e.At && end.epoch >= epochs[e.Client]
+			})
+			end := broadcastEnd{epoch: math.MaxUint32}
+			isExempt := windows.findAllowance(e.At).exempts(e.Stream)
+			mayHaveExpired := isExempt && e.At-progressTimes[e.Client] > minExpiryTime
+			if endIndex >= 0 {
+				end = ends[e.Stream][endIndex]
+			} else if !mayHaveExpired {
 				report(e, "end of a broadcast that is on air")
-			} else if cursors[e.Client] < last {
-				report(e, "unmarked gap from cursor %d to the last sequence %d", cursors[e.Client], last)
+			}
+			hasJoinedLater := !hasCursor && joins[e.Client].At > sent[segmentKey{e.Stream, end.lastOwed, 0}].At
+			if cursor < end.lastOwed && !hasJoinedLater || isNextStored && next.sequence>>32 <= end.epoch {
+				report(e, "unmarked gap after the cursor %s", formatSequence(cursor))
 			}
 		}
 	}
@@ -148,39 +200,64 @@ func checkEnd(history []event, report reportFunc) {
 
 // bitrateChanges tracks which viewers are between their stream's rise in bitrates and their first segment of that epoch.
 // A viewer that joined that epoch is not among them.
-type bitrateChanges struct{ firstSequences, lastSegments map[string]uint64 }
-
-func newBitrateChanges() bitrateChanges {
-	return bitrateChanges{map[string]uint64{}, map[string]uint64{}}
+type bitrateChanges struct {
+	raises       map[string]event
+	lastSegments map[string]uint64
 }
 
-// applyEvent takes every event in order, and reports whether e happened to such a viewer.
-func (b bitrateChanges) applyEvent(e event) (isChanging bool) {
-	isChanging = e.Class != "" && b.lastSegments[e.Client] < b.firstSequences[e.Stream]
+func newBitrateChanges() bitrateChanges {
+	return bitrateChanges{map[string]event{}, map[string]uint64{}}
+}
+
+// applyEvent takes every event in order. It returns the kind of the rise if e happened to such a viewer, or else "".
+func (b bitrateChanges) applyEvent(e event) (raise raiseKind) {
+	if e.Class != "" && b.lastSegments[e.Client] < b.raises[e.Stream].Sequence {
+		raise = raiseKind(b.raises[e.Stream].Detail)
+	}
 	switch e.Kind {
 	case kindRaised:
-		b.firstSequences[e.Stream] = e.Sequence
+		b.raises[e.Stream] = e
 	case kindJoined, kindSegment:
 		b.lastSegments[e.Client] = e.Sequence
 	}
-	return isChanging
+	return raise
 }
 
-// checkRendition allows a lower rendition than requested only with lower=1, and a step down only where the viewer's
-// own stream changes to higher bitrates.
+// checkRendition allows a lower rendition than requested only with lower=1, or on a stream whose ladder changes.
+// It allows a step down only to the highest rendition that costs no more than the previous one, where the viewer's own
+// stream changes to bitrates that may not fit, or for a viewer with lower=1 whose relay is among those of a large loss.
 func checkRendition(history []event, report reportFunc) {
-	requested, current, changes := map[string]int{}, map[string]int{}, newBitrateChanges()
+	sent, windows, displaced := indexSentSegments(history), indexWindows(history), indexDisplacedViewers(history)
+	hasOtherLadder := map[string]bool{}
+	for _, e := range sent {
+		hasOtherLadder[e.Stream] = hasOtherLadder[e.Stream] || len(e.Ladder) != len(renditionNames)
+	}
+	requested, bitrates, changes := map[string]int{}, map[string]int{}, newBitrateChanges()
 	for _, e := range history {
-		isChanging := changes.applyEvent(e)
-		switch e.Kind {
-		case kindAccepted:
+		raise := changes.applyEvent(e)
+		if e.Kind == kindAccepted {
 			requested[e.Client] = e.Rendition
-		case kindSegment:
-			if e.Rendition < current[e.Client] && !isChanging || e.Rendition > requested[e.Client] || e.Class != classFlexible && e.Rendition != requested[e.Client] {
-				report(e, "requested rendition %d, and had %d", requested[e.Client], current[e.Client])
-			}
-			current[e.Client] = e.Rendition
 		}
+		if e.Kind != kindSegment {
+			continue
+		}
+		mayBeLower := e.Class == classFlexible || hasOtherLadder[e.Stream]
+		if e.Rendition > requested[e.Client] || e.Rendition < requested[e.Client] && !mayBeLower {
+			report(e, "requested rendition %d", requested[e.Client])
+		}
+		renditions := sent[e.getKey()].Ladder
+		if e.Rendition >= len(renditions) {
+			continue // checkContent reports it
+		}
+		isLowered := e.Rendition+1 < len(renditions) && renditions[e.Rendition+1].Bitrate <= bitrates[e.Client]
+		if isLowered {
+			window := windows.find(e.At)
+			isDisplaced := e.Class == classFlexible && displaced[viewerWindow{e.Client, window.At}]
+			if raise != raiseAny && !isDisplaced && !window.Allowance.exempts(e.Stream) {
+				report(e, "lowered from %d bit/s", bitrates[e.Client])
+			}
+		}
+		bitrates[e.Client] = renditions[e.Rendition].Bitrate
 	}
 }
 
@@ -188,18 +265,31 @@ func checkRendition(history []event, report reportFunc) {
 // there (a relay keeps one connection per session), a publisher exceeded the gateway's 6 s timeout, or the viewer's
 // own stream changes to higher bitrates and it accepts no lower rendition.
 func checkSession(history []event, report reportFunc) {
-	acceptTimes, changes := map[string]time.Duration{}, newBitrateChanges()
+	explanations := map[string][]int{} // indexes in history, by node
 	for index, e := range history {
-		isChanging := changes.applyEvent(e)
-		if e.Kind == kindAccepted {
-			acceptTimes[e.Client] = e.At
+		if e.Kind == kindKilling || e.Kind == kindAbandoned || e.Kind == kindAccepted {
+			explanations[e.Node] = append(explanations[e.Node], index)
 		}
-		if e.Kind != kindClosedByNode || e.Since != 0 && e.At-e.Since > 5*time.Second || isChanging && e.Class != classFlexible {
+	}
+	acceptTimes, changes, windows := map[string]time.Duration{}, newBitrateChanges(), indexWindows(history)
+	isAtLowest := map[string]bool{}
+	for index, e := range history {
+		isChanging := changes.applyEvent(e) != ""
+		switch e.Kind {
+		case kindAccepted:
+			acceptTimes[e.Client] = e.At
+		case kindSegment:
+			isAtLowest[e.Client] = e.Rendition == 0
+		}
+		// A rise may move a viewer that cannot be lowered.
+		mustMove := isChanging && (e.Class != classFlexible || isAtLowest[e.Client])
+		if e.Kind != kindClosedByNode || e.Since != 0 && e.At-e.Since > 5*time.Second || mustMove {
 			continue
 		}
-		isExplained := false
-		for otherIndex, other := range history {
-			if other.Node != e.Node || other.At < acceptTimes[e.Client]-attemptTimeout || other.At > e.At+attemptTimeout {
+		isExplained := windows.findAllowance(e.At).exempts(e.Stream)
+		for _, otherIndex := range explanations[e.Node] {
+			other := &history[otherIndex]
+			if other.At < acceptTimes[e.Client]-attemptTimeout || other.At > e.At+attemptTimeout {
 				continue
 			}
 			isReplaced := other.Kind == kindAbandoned || other.Kind == kindAccepted && otherIndex > index && e.Class == ""
@@ -294,63 +384,24 @@ func countEvents(history []event) map[string]int {
 	counts := map[string]int{}
 	for _, e := range history {
 		counts[string(e.Kind)]++
-		if e.Kind == kindAccepted || e.Kind == kindRefused || e.Kind == kindGap {
+		if e.Kind == kindAccepted || e.Kind == kindRefused || e.Kind == kindGap || e.Kind == kindRecording {
 			counts[string(e.Kind)+":"+e.Detail]++
+		}
+		if isVideoStream(e.Stream) && (e.Kind == kindSegment || e.Kind == kindHLSSegment) {
+			counts[string(e.Kind)+":"+e.Stream]++
 		}
 	}
 	return counts
 }
 
-// checkCoverage fails a run in which the other checks had nothing to judge.
-func checkCoverage(history []event, report reportFunc) {
-	counts := countEvents(history)
-	for name := range strings.FieldsSeq("acked stored segment gap ended granted expectation hall_down removable silent raised refused:queued accepted:resume part playlist hls_segment") {
-		if counts[name] == 0 {
-			report(event{}, "the history has no %s event", name)
-		}
-	}
-}
-
-// checkTimeliness requires that a viewer that reads at full speed has every segment within maxDelay of the start of its
-// capture, from its admission until it leaves, also while it has no connection. Only a takeover may skip segments,
-// and only those that are not late yet. A half-shown segment that was incomplete at an operator's end is not owed.
-func checkTimeliness(history []event, report reportFunc) {
-	sent, lastSent, nextOwed := indexSentSegments(history), map[string]uint64{}, map[string]uint64{}
-	lastParts, firstAfterEnd := map[string]uint64{}, map[string]uint64{}
-	for _, e := range history {
-		if e.Kind == kindSent {
-			lastSent[e.Stream] = max(lastSent[e.Stream], e.Sequence)
-		} else if e.Kind == kindEndSent && e.Detail == "operator" {
-			firstAfterEnd[e.Stream] = lastSent[e.Stream] + 1
-		}
-		if e.Class != classNormal && e.Class != classFlexible {
-			continue
-		}
-		switch e.Kind {
-		case kindAccepted:
-			if nextOwed[e.Client] == 0 {
-				nextOwed[e.Client] = lastSent[e.Stream] + 1
-			}
-		case kindSegment:
-			if delay := e.At - sent[e.getKey()].Since; delay > maxDelay {
-				report(e, "segment after %v", delay)
-			}
-			if next, isSent := sent[segmentKey{e.Stream, nextOwed[e.Client], 0}]; isSent && next.Sequence < e.Sequence && e.At-next.Since > maxDelay {
-				report(e, "no segment for %v", e.At-next.Since)
-			}
-			nextOwed[e.Client] = e.Sequence + 1
-		case kindPart:
-			lastParts[e.Client] = e.Sequence
-		case kindGap:
-			if first, isEnded := firstAfterEnd[e.Stream]; isEnded && e.Sequence >= first && e.Last == e.Sequence && lastParts[e.Client] == e.Sequence {
-				continue
-			}
-			if e.Detail != "restart" || e.Sequence>>32 == (e.Last+1)>>32 || e.Last&math.MaxUint32 != math.MaxUint32 {
-				report(e, "missed segments")
-			}
-		case kindLeft, kindStopped:
-			if next, isSent := sent[segmentKey{e.Stream, nextOwed[e.Client], 0}]; isSent && e.At-next.Since > maxDelay {
-				report(e, "no segment for %v", e.At-next.Since)
+// requireEvents returns a check that fails a run in which the other checks had nothing to judge. names are keys of
+// countEvents, separated by spaces.
+func requireEvents(names string) check {
+	return func(history []event, report reportFunc) {
+		counts := countEvents(history)
+		for name := range strings.FieldsSeq(names) {
+			if counts[name] == 0 {
+				report(event{}, "the history has no %s event", name)
 			}
 		}
 	}

@@ -22,13 +22,17 @@ func buildCorrectHistory() (history []event) {
 			addEvents(e)
 		}
 	}
-	addSegment := func(kind eventKind, node string, sequence uint64) {
+	addSegment := func(kind eventKind, readName string, sequence uint64) {
 		for rendition := range renditionNames {
-			addEvents(event{Kind: kind, Node: node, Sequence: sequence, Rendition: rendition, Digest: sequence + uint64(rendition), PayloadDigest: sequence + uint64(rendition), PrefixDigests: []uint64{7}, Since: time.Duration(len(history)) * 100 * time.Millisecond})
+			addEvents(event{Kind: kind, Client: readName, Ladder: defaultLadder, Sequence: sequence,
+				Rendition: rendition, Digest: sequence + uint64(rendition),
+				PayloadDigest: sequence + uint64(rendition), PrefixDigests: []uint64{7},
+				Since: time.Duration(len(history)) * 100 * time.Millisecond})
 		}
 	}
 	addEvents(event{Kind: kindGranted, Sequence: 1}, event{Kind: kindExpectation, Detail: "401", Expected: "401"})
-	addViewerEvents(event{Kind: kindRefused, Detail: "queued", Duration: time.Second}, event{Kind: kindAccepted, Node: "edge-0", Detail: "join"})
+	addViewerEvents(event{Kind: kindRefused, Detail: "queued", Duration: time.Second, Estimate: time.Minute},
+		event{Kind: kindAccepted, Node: "edge-0", Detail: "join"})
 	addEvents(event{Kind: kindHallDown, Node: "origin-0"})
 	addSegment(kindSent, "", first)
 	addEvents(event{Kind: kindHallUp, Node: "origin-0"}, event{Kind: kindAcked, Sequence: first}, event{Kind: kindKilling, Node: "edge-0"})
@@ -44,60 +48,73 @@ func buildCorrectHistory() (history []event) {
 	addViewerEvents(event{Kind: kindEnded})
 	addEvents(event{Kind: kindPlaylist, Index: 3, Last: 5}, event{Kind: kindPlaylist, Index: 4, Last: 6}, event{Kind: kindHLSError, Detail: "503"})
 	addEvents(event{Kind: kindHLSSegment, PayloadDigest: first}, event{Kind: kindHLSSegment, PayloadDigest: 2 * first, Detail: "marked"})
-	addEvents(event{Kind: kindRaised, Sequence: 3 * first})
-	addSegment(kindStored, "origin-0", first)
-	addSegment(kindStored, "origin-1", first)
+	addEvents(event{Kind: kindRaised, Sequence: 3 * first, Detail: string(raiseAny)})
+	for _, hall := range []string{"a", "b"} {
+		addEvents(event{Kind: kindHallRead, Client: hall, Detail: hall})
+		addSegment(kindStored, hall, first)
+	}
 	return history
 }
 
-// TestChecksDetectCorruption changes the last event of one kind in a correct history, and expects a violation.
+// corruption changes the last event of one kind in a correct history.
+type corruption struct {
+	checkName, description string
+	kind                   eventKind
+	corrupt                func(*event)
+}
+
+func deleteEvent(e *event) { *e = event{At: e.At} }
+
+var tourCorruptions = []corruption{
+	{"durability", "one rendition is missing in one hall", kindStored, deleteEvent},
+	{"durability", "both copies are in one hall", kindStored, func(e *event) { e.Client = "a" }},
+	{"ack_timing", "a hall is still down", kindHallUp, deleteEvent},
+	{"ack_timing", "the segment was not sent", kindAcked, func(e *event) { e.Sequence++ }},
+	{"content", "a hall has other bytes", kindStored, func(e *event) { e.Digest++ }},
+	{"content", "a viewer has other bytes", kindSegment, func(e *event) { e.Digest++ }},
+	{"order", "unmarked gap", kindGap, deleteEvent},
+	{"order", "gap is too short", kindGap, func(e *event) { e.Last-- }},
+	{"order", "duplicate", kindSegment, func(e *event) { e.Sequence = 1 << 32 }},
+	{"end", "the broadcast is on air", kindEndSent, deleteEvent},
+	{"end", "the last segment is missing", kindSegment, deleteEvent},
+	{"rendition", "lowered", kindSegment, func(e *event) { e.Rendition, e.Class = 1, classFlexible }},
+	{"session", "the relay was not killed", kindKilling, deleteEvent},
+	{"hint", "no hint", kindRefused, func(e *event) { e.Duration = 0 }},
+	{"removal", "the viewer is attached", kindLeft, deleteEvent},
+	{"removal", "a sealed relay accepts", kindAccepted, func(e *event) { e.Node = "edge-1" }},
+	{"removal", "a publisher is silent for under 16 s", kindSilent, func(e *event) { e.Since = 0 }},
+	{"epoch", "repeated", kindGranted, func(e *event) { e.Sequence = 1 }},
+	{"epoch", "decreasing", kindGranted, func(e *event) { e.Sequence = 0 }},
+	{"protocol", "a probe is accepted", kindExpectation, func(e *event) { e.Detail = "200" }},
+	{"protocol", "a node crashes", kindKilling, func(e *event) { e.Kind = kindNodeFailed }},
+	{"coverage", "nobody was queued", kindRefused, deleteEvent},
+	{"part_order", "the first part is missing", kindPart, func(e *event) { e.Index++ }},
+	{"part_content", "bytes that nobody sent", kindPart, func(e *event) { e.Digest = 9 }},
+	{"part_content", "other bytes were acked", kindPart, func(e *event) { e.Digest = 8 }},
+	{"playlist", "the numbers jump", kindPlaylist, func(e *event) { e.Index, e.Last = 7, 9 }},
+	{"playlist", "the numbers fall", kindPlaylist, func(e *event) { e.Index, e.Last = 3, 4 }},
+	{"playlist", "404", kindHLSError, func(e *event) { e.Detail = "404" }},
+	{"hls_content", "bytes that nobody sent", kindHLSSegment, func(e *event) { e.PayloadDigest = 9 }},
+	{"hls_content", "duplicate", kindHLSSegment, func(e *event) { e.PayloadDigest = 1 << 32 }},
+	{"hls_content", "unmarked gap", kindHLSSegment, func(e *event) { e.Detail = "" }},
+	{"hls_session", "no variant is left", kindHLSError, func(e *event) { e.Kind = kindHLSLost }},
+	{"deadline", "late segment", kindSegment, func(e *event) { e.At += maxDelay }},
+	{"continuity", "missed segment", kindGap, func(e *event) { e.Detail = "source" }},
+	{"durability", "one hall is not read", kindHallRead, deleteEvent},
+}
+
 func TestChecksDetectCorruption(t *testing.T) {
 	checks := maps.Clone(safetyChecks)
 	maps.Copy(checks, singleFaultChecks)
-	deleteEvent := func(e *event) { *e = event{} }
-	isTested := map[string]bool{}
-	for _, c := range []struct {
-		checkName, corruption string
-		kind                  eventKind
-		corrupt               func(*event)
-	}{
-		{"durability", "one rendition is missing in one hall", kindStored, deleteEvent},
-		{"durability", "both copies are in one hall", kindStored, func(e *event) { e.Node = "origin-0" }},
-		{"ack_timing", "a hall is still down", kindHallUp, deleteEvent},
-		{"ack_timing", "the segment was not sent", kindAcked, func(e *event) { e.Sequence++ }},
-		{"content", "a hall has other bytes", kindStored, func(e *event) { e.Digest++ }},
-		{"content", "a viewer has other bytes", kindSegment, func(e *event) { e.Digest++ }},
-		{"order", "unmarked gap", kindGap, deleteEvent},
-		{"order", "gap is too short", kindGap, func(e *event) { e.Last-- }},
-		{"order", "duplicate", kindSegment, func(e *event) { e.Sequence = 1 << 32 }},
-		{"end", "the broadcast is on air", kindEndSent, deleteEvent},
-		{"end", "the last segment is missing", kindSegment, deleteEvent},
-		{"rendition", "lowered", kindSegment, func(e *event) { e.Rendition, e.Class = 1, classFlexible }},
-		{"session", "the relay was not killed", kindKilling, deleteEvent},
-		{"hint", "no hint", kindRefused, func(e *event) { e.Duration = 0 }},
-		{"removal", "the viewer is attached", kindLeft, deleteEvent},
-		{"removal", "a sealed relay accepts", kindAccepted, func(e *event) { e.Node = "edge-1" }},
-		{"removal", "a publisher is silent for under 16 s", kindSilent, func(e *event) { e.Since = 0 }},
-		{"epoch", "repeated", kindGranted, func(e *event) { e.Sequence = 1 }},
-		{"epoch", "decreasing", kindGranted, func(e *event) { e.Sequence = 0 }},
-		{"protocol", "a probe is accepted", kindExpectation, func(e *event) { e.Detail = "200" }},
-		{"protocol", "a node crashes", kindKilling, func(e *event) { e.Kind = kindNodeFailed }},
-		{"coverage", "nobody was queued", kindRefused, deleteEvent},
-		{"part_order", "the first part is missing", kindPart, func(e *event) { e.Index++ }},
-		{"part_content", "bytes that nobody sent", kindPart, func(e *event) { e.Digest = 9 }},
-		{"part_content", "other bytes were acked", kindPart, func(e *event) { e.Digest = 8 }},
-		{"playlist", "the numbers jump", kindPlaylist, func(e *event) { e.Index, e.Last = 7, 9 }},
-		{"playlist", "the numbers fall", kindPlaylist, func(e *event) { e.Index, e.Last = 3, 4 }},
-		{"playlist", "404", kindHLSError, func(e *event) { e.Detail = "404" }},
-		{"hls_content", "bytes that nobody sent", kindHLSSegment, func(e *event) { e.PayloadDigest = 9 }},
-		{"hls_content", "duplicate", kindHLSSegment, func(e *event) { e.PayloadDigest = 1 << 32 }},
-		{"hls_content", "unmarked gap", kindHLSSegment, func(e *event) { e.Detail = "" }},
-		{"hls_session", "no variant is left", kindHLSError, func(e *event) { e.Kind = kindHLSLost }},
-		{"timeliness", "late segment", kindSegment, func(e *event) { e.At += maxDelay }},
-		{"timeliness", "missed segment", kindGap, func(e *event) { e.Detail = "source" }},
-	} {
-		history := buildCorrectHistory()
-		if violations := listViolations(checks[c.checkName], history); len(violations) > 0 {
+	isTested := map[string]bool{"queue_order": true} // by TestQueueOrderToleratesItsMargin
+	for name, check := range checks {
+		if violations := listViolations(check, addVideoCaptures(buildScenarioHistory())); len(violations) > 0 {
+			t.Errorf("check %s refuses the correct history of a scenario: %v", name, violations)
+		}
+	}
+	checks["continuity"], checks["coverage"] = checkContinuity, requireEvents(tourCoverage)
+	verify := func(c corruption, history []event) {
+		if violations := listViolations(checks[c.checkName], addVideoCaptures(history)); len(violations) > 0 {
 			t.Errorf("check %s refuses the correct history: %v", c.checkName, violations)
 		}
 		for index, e := range slices.Backward(history) {
@@ -106,10 +123,19 @@ func TestChecksDetectCorruption(t *testing.T) {
 				break
 			}
 		}
-		if len(listViolations(checks[c.checkName], history)) == 0 {
-			t.Errorf("check %s accepts the corruption %q", c.checkName, c.corruption)
+		if len(listViolations(checks[c.checkName], addVideoCaptures(history))) == 0 {
+			t.Errorf("check %s accepts the corruption %q", c.checkName, c.description)
 		}
 		isTested[c.checkName] = true
+	}
+	for _, c := range tourCorruptions {
+		verify(c, buildCorrectHistory())
+	}
+	for _, c := range scenarioCorruptions {
+		verify(c, buildScenarioHistory())
+	}
+	for _, c := range videoCorruptions {
+		verify(c, buildVideoHistory())
 	}
 	if len(isTested) != len(checks) {
 		t.Errorf("corruptions cover %d checks, expected %d", len(isTested), len(checks))
@@ -121,13 +147,20 @@ func TestChecksLimitTheirExceptions(t *testing.T) {
 	const first, second = 1 << 32, 2 << 32
 	start := []event{
 		{Kind: kindAccepted, Class: classFlexible, Rendition: 2}, {Kind: kindSent, Sequence: first},
+		{Kind: kindSent, Sequence: first, Rendition: 2, Ladder: defaultLadder},
 		{Kind: kindSegment, Class: classFlexible, Sequence: first, Rendition: 2},
 		{Kind: kindSent, Sequence: first + 1}, {Kind: kindAcked, Sequence: first + 1},
 	}
-	raised, otherRaised := event{Kind: kindRaised, Sequence: second}, event{Kind: kindRaised, Sequence: second, Stream: "other"}
+	raised := event{Kind: kindRaised, Sequence: second, Detail: string(raiseAny)}
+	otherRaised := event{Kind: kindRaised, Sequence: second, Detail: string(raiseAny), Stream: "other"}
+	fittingRaise := event{Kind: kindRaised, Sequence: second, Detail: string(raiseFitting)}
+	highSent := event{Kind: kindSent, Sequence: second, Rendition: 2, Ladder: raisedLadder}
+	lowSent := event{Kind: kindSent, Sequence: second + 1, Ladder: raisedLadder}
 	high, low := event{Kind: kindSegment, Class: classFlexible, Sequence: second, Rendition: 2}, event{Kind: kindSegment, Class: classFlexible, Sequence: second + 1}
 	closed, gone := event{Kind: kindClosedByNode, Class: classNormal}, event{Kind: kindEnded, Detail: "410"}
-	gap, end, operatorEnd := event{Kind: kindGap, Sequence: first + 1, Last: first + 1}, event{Kind: kindEndSent}, event{Kind: kindEndSent, Detail: "operator"}
+	gap := event{Kind: kindGap, Sequence: first + 1, Last: first + 1}
+	end := event{Kind: kindEndSent, Sequence: first}
+	operatorEnd := event{Kind: kindEndSent, Sequence: first, Detail: "operator"}
 	stopped, lateStopped := event{Kind: kindStopped, Class: classNormal}, event{Kind: kindStopped, Class: classNormal, At: 2 * maxDelay}
 	lateSent, lateSegment := event{Kind: kindSent, Sequence: second, Since: 2 * maxDelay}, event{Kind: kindSegment, Class: classNormal, Sequence: second, At: 2 * maxDelay}
 	newcomer := event{Kind: kindAccepted, Class: classNormal, Client: "newcomer"}
@@ -142,8 +175,12 @@ func TestChecksLimitTheirExceptions(t *testing.T) {
 	}{
 		{"410 without a gap", checkEnd, []event{end, gap, gone}, []event{end, gone}},
 		{"operator's end without a gap", checkEnd, []event{operatorEnd, gap, gone}, []event{operatorEnd, gone}},
-		{"lowered for another stream", checkRendition, []event{raised, low}, []event{otherRaised, low}},
-		{"lowered after the change", checkRendition, []event{raised, low}, []event{raised, high, low}},
+		{"lowered for another stream", checkRendition, []event{raised, lowSent, low},
+			[]event{otherRaised, lowSent, low}},
+		{"lowered further than a fitting rise needs", checkRendition, []event{raised, lowSent, low},
+			[]event{fittingRaise, lowSent, low}},
+		{"lowered after the change", checkRendition, []event{raised, lowSent, low},
+			[]event{raised, highSent, lowSent, high, low}},
 		{"closed for another stream", checkSession, []event{raised, closed}, []event{otherRaised, closed}},
 		{"closed after the change", checkSession, []event{raised, closed}, []event{raised, high, closed}},
 		{"closed after joining the raised epoch", checkSession,
@@ -153,12 +190,17 @@ func TestChecksLimitTheirExceptions(t *testing.T) {
 		{"end within a segment", checkPartOrder, []event{part0, gap, gone}, []event{part0, gone}},
 		{"rendition changes within a segment", checkPartOrder, []event{part0, part1}, []event{part0, {Kind: kindPart, Sequence: first + 1, Index: 1, Rendition: 1}}},
 		{"other bytes acked after both halls restarted", checkPartContent, []event{chunkSent, part0, {Kind: kindRecordLost, Sequence: first + 1}}, []event{chunkSent, part0}},
-		{"half-shown segment without an operator's end", checkTimeliness, []event{lastPart, operatorEnd, lastGap}, []event{lastPart, lastGap}},
-		{"unshown segment at an operator's end", checkTimeliness, []event{operatorEnd, lastPart, lastGap}, []event{operatorEnd, lastGap}},
-		{"complete segment at an operator's end", checkTimeliness, []event{lastPart, operatorEnd, lastGap}, []event{lastPart, {Kind: kindSent, Sequence: first + 2}, operatorEnd, lastGap}},
-		{"never resumed", checkTimeliness, []event{stopped}, []event{lateStopped}},
-		{"no first segment", checkTimeliness, []event{newcomer, lateNewcomer}, []event{newcomer, {Kind: kindSent, Sequence: first + 2}, lateNewcomer}},
-		{"stalled before a takeover", checkTimeliness, []event{{Kind: kindSent, Sequence: second}, high}, []event{lateSent, lateSegment}},
+		{"half-shown segment without an operator's end", checkContinuity, []event{lastPart, operatorEnd, lastGap},
+			[]event{lastPart, lastGap}},
+		{"unshown segment at an operator's end", checkContinuity, []event{operatorEnd, lastPart, lastGap},
+			[]event{operatorEnd, lastGap}},
+		{"complete segment at an operator's end", checkContinuity, []event{lastPart, operatorEnd, lastGap},
+			[]event{lastPart, {Kind: kindSent, Sequence: first + 2}, operatorEnd, lastGap}},
+		{"never resumed", checkContinuity, []event{stopped}, []event{lateStopped}},
+		{"no first segment", checkContinuity, []event{newcomer, lateNewcomer},
+			[]event{newcomer, {Kind: kindSent, Sequence: first + 2}, lateNewcomer}},
+		{"stalled before a takeover", checkContinuity, []event{{Kind: kindSent, Sequence: second}, high},
+			[]event{lateSent, lateSegment}},
 	} {
 		if violations := listViolations(c.check, slices.Concat(start, c.accepted)); len(violations) > 0 {
 			t.Errorf("%s: the correct history has violations: %v", c.name, violations)

@@ -76,8 +76,8 @@ func (w *workload) listFaultGroups(isOverlapping bool) [][]fault {
 			time.Sleep(2 * time.Second)
 		}})
 	clients := []fault{
-		{"takeover", func(random *rand.Rand) { w.takeOverStream("stream-1", renditionBitrates, random) }},
-		{"takeover at higher bitrates", func(random *rand.Rand) { w.takeOverStream("stream-3", raisedBitrates, random) }},
+		{"takeover", func(random *rand.Rand) { w.takeOverStream("stream-1", defaultLadder, random) }},
+		{"takeover at higher bitrates", func(random *rand.Rand) { w.takeOverStream("stream-3", raisedLadder, random) }},
 		{"operator ends a stream", w.endStreamAsOperator},
 		{"late end", w.endStreamLate},
 	}
@@ -91,10 +91,39 @@ func (w *workload) listIsolatedFaults() []fault {
 		{"takeover and reconnect at oversized bitrates", w.declareOversizedBitrates}, {"conflicting bytes for a viewer", w.sendConflictToViewer},
 		{"halls restart within a segment", w.restartHallsWithinSegment},
 	}
+	if !*timelinessFlag {
+		faults = append(faults, fault{"resume at an edge without a key", w.resumeAtEdgeWithoutKey})
+	}
 	if *faultsFlag != "" { // it takes minutes, so it runs only when -faults selects it
 		faults = append(faults, fault{"standing queue", w.failRelaysUnderQueue})
 	}
 	return faults
+}
+
+// resumeAtEdgeWithoutKey starts an edge with an empty disk while the directory is down, so that it cannot verify
+// tickets.
+// It must refuse a resume at once, at any port.
+func (w *workload) resumeAtEdgeWithoutKey(random *rand.Rand) {
+	edge, ticket := w.edges[random.IntN(len(w.edges))], w.requestResumeTicket(random).Ticket
+	heal := w.network.addPartition(func(_, target *node) bool { return target.role == "directory" })
+	defer heal()
+	w.killNodes(edge)
+	w.requireNoError(os.RemoveAll(edge.dataDirectory))
+	w.startNode(edge)
+	baseURL := edge.publicURL
+	if w.usesTLS {
+		baseURL = formatResumeURL(edge)
+	}
+	resume := request{client: "probe", method: "GET", target: "/v1/streams/stream-3/live?ticket=" + ticket,
+		isResume: true}
+	var answer *response
+	w.waitUntil(edge.id+" answers", func() bool {
+		answer = w.sendRequest(w.clientContext, resume, baseURL)
+		return answer != nil
+	})
+	w.addExpectation("resume at an edge without a key", answer.Code, "unavailable")
+	heal()
+	w.waitUntilActive(edge)
 }
 
 // failRelaysUnderQueue injects one fault after another while newcomers wait for any capacity that becomes free.
@@ -152,8 +181,12 @@ func (w *workload) runFaultGroups(groups [][]fault, filter *regexp.Regexp, inter
 	running.Wait()
 }
 
-// pickOutage returns 2 to 4.5 s: on both sides of the 3 s after which links close and leases move.
-func pickOutage(random *rand.Rand) time.Duration {
+// pickOutage returns the layout's outage, or 2 to 4.5 s: on both sides of the 3 s after which links close and leases
+// move.
+func (c *cluster) pickOutage(random *rand.Rand) time.Duration {
+	if c.outage != 0 {
+		return c.outage
+	}
 	return time.Duration(2000+random.IntN(2500)) * time.Millisecond
 }
 
@@ -178,7 +211,7 @@ func (c *cluster) saveOldDisk(n *node) {
 func (c *cluster) pauseNode(n *node, random *rand.Rand) {
 	c.addEvent(event{Kind: kindFault, Node: n.id, Detail: "SIGSTOP"})
 	defer c.stopProcess(n)()
-	time.Sleep(pickOutage(random))
+	time.Sleep(c.pickOutage(random))
 }
 
 // partitionNode blocks the connections between n and peers. Clients still reach n.
@@ -189,13 +222,13 @@ func (c *cluster) partitionNode(n *node, peers []*node, random *rand.Rand) {
 		return source == n && slices.Contains(peers, target) || target == n && (isTotal || slices.Contains(peers, source))
 	})()
 	c.recordHallState(n, kindHallDown)
-	time.Sleep(pickOutage(random))
+	time.Sleep(c.pickOutage(random))
 	c.recordHallState(n, kindHallUp)
 }
 
 func (c *cluster) restartNodes(disk diskState, random *rand.Rand, nodes ...*node) {
 	c.killNodes(nodes...)
-	time.Sleep(pickOutage(random))
+	time.Sleep(c.pickOutage(random))
 	for _, n := range nodes {
 		if disk != diskKept {
 			c.requireNoError(os.RemoveAll(n.dataDirectory))
@@ -282,6 +315,9 @@ func (c *cluster) restartWhenSealed(relay *node) {
 	c.waitUntil(relay.id+" is sealed", func() bool { return c.getNodeState(relay) == "sealed" })
 	c.addEvent(event{Kind: kindRemovable, Node: relay.id})
 	c.killNodes(relay)
+	if c.outage != 0 { // a scenario's HLS players must not need it meanwhile
+		time.Sleep(time.Second)
+	}
 	c.startNode(relay)
 	c.waitUntilActive(relay)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"sync"
@@ -15,7 +16,7 @@ type eventKind string
 
 const (
 	// Both kinds of client.
-	kindAccepted     eventKind = "accepted"      // the client uses a connection to Node from now on
+	kindAccepted     eventKind = "accepted"      // the client now uses a connection to Node, after Index redirects
 	kindRefused      eventKind = "refused"       // Detail is the code, Duration the hint
 	kindAbandoned    eventKind = "abandoned"     // the client closed an attempt that Node may accept, or has accepted
 	kindLeft         eventKind = "left"          // the client is about to close its connection; Detail is the reason
@@ -30,31 +31,51 @@ const (
 	kindChunkSent eventKind = "chunk_sent" // Digest covers the segment up to the end of the chunk
 	kindAcked     eventKind = "acked"
 	kindEndSent   eventKind = "end_sent" // the publisher or an operator ends the epoch of Sequence; Detail is empty for an end record
-	kindStored    eventKind = "stored"
-	kindSilent    eventKind = "silent" // the publisher stops writing and reading; Since is its last write
-	kindRaised    eventKind = "raised" // recorded before the epoch of Sequence is attached with higher bitrates
+	kindFinished  eventKind = "finished" // the epoch of Sequence has left the air; Detail is the publisher's outcome
+	kindRejected  eventKind = "rejected" // a publisher that followed the protocol got the error code Detail
+	kindUnacked   eventKind = "unacked"  // a publisher gave up waiting for the ack of Sequence
+	kindBackfill  eventKind = "backfill" // the backfill of the epoch of Sequence starts
+	kindInput     eventKind = "input"    // an encoder has sent FrameCount frames since Since; Detail is its error
+	kindSilent    eventKind = "silent"   // the publisher stops writing and reading; Since is its last write
+	kindRaised    eventKind = "raised"   // recorded before the epoch of Sequence is attached; Detail is its raiseKind
+
+	// Recordings.
+	kindHallRead eventKind = "hall_read" // the read named Client starts, of the hall Detail
+	kindStored   eventKind = "stored"    // that read returned a rendition; Index is the shard
+	kindOnDisk   eventKind = "on_disk"   // a log file or an object of Node is of the epoch of Sequence
+	kindListing  eventKind = "listing"   // a relay's listing of Stream has SegmentCounts
+	kindDeleted  eventKind = "deleted"   // a deletion up to Sequence, requested at Since, has returned
+	// kindRecording is a playlist of a rewind or a clip, as Detail says. A clip's ID names Sequence and Last.
+	kindRecording     eventKind = "recording"
+	kindReplayed      eventKind = "replayed"       // a segment that such a playlist has listed
+	kindReplayRefused eventKind = "replay_refused" // for the reader of the history
 
 	// Viewers.
-	kindJoined  eventKind = "joined" // the first session record; Sequence is the first of its epoch
-	kindSegment eventKind = "segment"
-	kindPart    eventKind = "part" // Digest covers the segment so far; a segment event with Detail "parts" follows the last
-	kindGap     eventKind = "gap"  // from Sequence to Last; Detail is the reason
-	kindEnded   eventKind = "ended"
-	kindStopped eventKind = "stopped" // the audit stops the viewer, which need not have a connection
+	kindJoined    eventKind = "joined"    // the first session record; Sequence is the first of its epoch
+	kindSession   eventKind = "session"   // a later one that names another epoch
+	kindDisplaced eventKind = "displaced" // no relay accepted a resume, and one queued it
+	kindSegment   eventKind = "segment"
+	kindPart      eventKind = "part" // Digest covers the segment so far; a segment with Detail "parts" follows
+	kindGap       eventKind = "gap"  // from Sequence to Last; Detail is the reason
+	kindEnded     eventKind = "ended"
+	kindStopped   eventKind = "stopped" // the audit stops the viewer, which need not have a connection
 
 	// HLS players. Client names one session.
 	kindPlaylist   eventKind = "playlist"    // Node listed the numbers Index to Last
 	kindHLSSegment eventKind = "hls_segment" // Index is its number; Detail is "marked" after a gap, a discontinuity or a skip
 	kindHLSError   eventKind = "hls_error"   // Detail is the status of an answer within a session
 	kindHLSLost    eventKind = "hls_lost"    // a player with redundant variants lost a segment or its session
+	kindHLSEnded   eventKind = "hls_ended"   // the playlist has ended, or every variant answers 410
 	kindRecordLost eventKind = "record_lost" // both halls have restarted within the segment Sequence, and its broadcaster reconnects
 
 	// Nodes.
 	kindFault      eventKind = "fault"       // a scheduled fault begins; for the reader of the history
+	kindWindow     eventKind = "window"      // a step of a scenario begins, and Allowance applies until the next
 	kindKilling    eventKind = "killing"     // recorded before SIGKILL
-	kindHallDown   eventKind = "hall_down"   // recorded after the origin has stopped running
+	kindHallDown   eventKind = "hall_down"   // recorded after the origin has stopped running; Index is its shard
 	kindHallUp     eventKind = "hall_up"     // recorded before it runs again
 	kindStarted    eventKind = "started"     // recorded before a process starts
+	kindActive     eventKind = "active"      // the relay was seen ready and active after its start
 	kindRemovable  eventKind = "removable"   // the relay was seen sealed, or has exited after SIGTERM
 	kindNodeFailed eventKind = "node_failed" // an unrequested exit, a panic or a data race
 )
@@ -78,6 +99,17 @@ type event struct {
 	Duration      time.Duration `json:"duration,omitempty"`
 	IsResume      bool          `json:"resume,omitempty"`
 	Detail        string        `json:"detail,omitempty"`
+	Ladder        ladder        `json:"ladder,omitempty"` // of a sent segment
+	// A refusal has digests of the queue ticket that it issued and of the one that its request had.
+	Ticket     uint64        `json:"ticket,omitempty"`
+	SentTicket uint64        `json:"sent_ticket,omitempty"`
+	Estimate   time.Duration `json:"estimate,omitempty"`
+	// FrameCount and DiscontinuityNumber are set only for real video.
+	FrameCount          int             `json:"frame_count,omitempty"`
+	DiscontinuityNumber int             `json:"discontinuity_number,omitempty"`
+	SegmentCounts       map[uint64]int  `json:"segment_counts,omitempty"` // by epoch
+	Listed              []listedSegment `json:"listed,omitempty"`
+	Allowance           *allowance      `json:"allowance,omitempty"`
 	// Message is the text of a refusal. No check reads it.
 	Message  string `json:"message,omitempty"`
 	Expected string `json:"expected,omitempty"`
@@ -135,6 +167,22 @@ func (r *recorder) writeFile(path string) error {
 		err = errors.Join(err, encoder.Encode(e))
 	}
 	return errors.Join(err, output.Flush(), file.Close())
+}
+
+func readHistory(path string) (history []event, err error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	for decoder := json.NewDecoder(file); decoder.More(); {
+		var e event
+		if err := decoder.Decode(&e); err != nil {
+			return nil, fmt.Errorf("event %d of %s: %w", len(history), path, err)
+		}
+		history = append(history, e)
+	}
+	return history, nil
 }
 
 // waitForDuration returns false if ctx ends first.

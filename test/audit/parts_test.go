@@ -12,6 +12,8 @@ import (
 	"time"
 )
 
+const maxPartCount = 13
+
 // partialSegment is the parts of one segment that a viewer has.
 type partialSegment struct {
 	partCount, rendition                      int
@@ -21,7 +23,7 @@ type partialSegment struct {
 }
 
 // addPart parses a part record. A part with index 0 starts the segment again, which checkPartOrder reports.
-func (s *partialSegment) addPart(body []byte) (received event, isLast bool, err error) {
+func (s *partialSegment) addPart(body []byte, stream string) (received event, isLast bool, err error) {
 	const headerSize = 27
 	if len(body) < headerSize {
 		return event{}, false, fmt.Errorf("%w: part of %d bytes", errMalformed, len(body))
@@ -33,7 +35,9 @@ func (s *partialSegment) addPart(body []byte) (received event, isLast bool, err 
 		next = partialSegment{rendition: received.Rendition, captureMicroseconds: captureMicroseconds}
 	}
 	next.checksum = crc32.Update(next.checksum, castagnoliTable, body[headerSize:])
-	if next.checksum != binary.BigEndian.Uint32(body[22:]) || captureMicroseconds != next.captureMicroseconds+next.durationMicroseconds || (body[9]&1 != 0) != (received.Index == 0) {
+	hasWrongKeyframeFlag := (body[9]&1 != 0) != (received.Index == 0) && !isVideoStream(stream)
+	if next.checksum != binary.BigEndian.Uint32(body[22:]) ||
+		captureMicroseconds != next.captureMicroseconds+next.durationMicroseconds || hasWrongKeyframeFlag {
 		return event{}, false, fmt.Errorf("%w: the checksum, capture time or keyframe flag of part %d of sequence %d does not continue %d parts", errMalformed, received.Index, received.Sequence, next.partCount)
 	}
 	next.partCount++
@@ -54,6 +58,9 @@ func checkPartOrder(history []event, report reportFunc) {
 			cursor, hasCursor := cursors[e.Client]
 			if isOpen && (e.getKey() != previous.getKey() || e.Index != previous.Index+1) || !isOpen && (e.Index != 0 || hasCursor && e.Sequence != cursor+1) {
 				report(e, "repeated, skipped or foreign part after cursor %d and part %v", cursor, previous)
+			}
+			if e.Index >= maxPartCount {
+				report(e, "expected at most %d parts", maxPartCount)
 			}
 			openParts[e.Client] = e
 		case kindSegment, kindGap, kindEnded:
@@ -83,7 +90,7 @@ func checkPartContent(history []event, report reportFunc) {
 	}
 	for _, e := range history {
 		switch key := (segmentKey{stream: e.Stream, sequence: e.Sequence}); {
-		case e.Kind != kindPart:
+		case e.Kind != kindPart || isVideoStream(e.Stream): // checkContent compares those once they are complete
 		case !slices.Contains(prefixDigests[e.getKey()], e.Digest):
 			report(e, "parts that are the start of no sent content")
 		case isAcked[key] && !isRecordLost[key] && !slices.Contains(sent[e.getKey()].PrefixDigests, e.Digest):
@@ -131,7 +138,9 @@ func (h *halfShownSegment) attachGrant(ctx context.Context) {
 	if h.gateway != nil {
 		h.stopKeepAlive()
 		h.gateway.connection.Close()
-		candidateURLs = slices.DeleteFunc(candidateURLs, func(url string) bool { return h.relayIDs[url] == h.gateway.relayID })
+		candidateURLs = slices.DeleteFunc(candidateURLs, func(url string) bool {
+			return h.findRelayID(url) == h.gateway.relayID
+		})
 	}
 	gateway := h.requestUntilAnswered(ctx, func() []string { return candidateURLs }, func(query url.Values) request {
 		return h.buildIngestRequest("probe", h.stream, h.granted.Grant, query)
@@ -156,7 +165,7 @@ func (h *halfShownSegment) sendChunks(filler byte, start, end int) {
 	for number := range end {
 		chunks = append(chunks, chunk{captureTime: h.captureTime, number: number, parts: [][]byte{part, part, part}, isFresh: true})
 		if number >= start {
-			recordSentChunks(h.addOwnEvent, h.granted.Epoch<<32, chunks, 0)
+			recordSentChunks(h.addOwnEvent, h.granted.Epoch<<32, defaultLadder, chunks, 0)
 			_, _ = h.gateway.connection.Write(chunks[number].encodeRecord(false))
 		}
 	}

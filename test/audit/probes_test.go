@@ -62,22 +62,13 @@ func (w *workload) probeAttach(name, stream, grant, expected string, random *ran
 	})
 }
 
-func (w *workload) sendBadRequests(random *rand.Rand) {
-	probe := func(name string, r request, expected string) {
-		r.client = "probe"
-		answer := w.sendProbe(random, func(url.Values) request { return r })
-		if answer.connection != nil {
-			answer.connection.Close()
-		}
-		w.addExpectation(name, fmt.Sprint(answer.status, " ", answer.Code), expected)
-	}
-	buildViewerRequest := func(stream, query string) request {
-		return request{method: "GET", target: "/v1/streams/" + stream + "/live?" + query}
-	}
-	var session struct {
-		sessionRecord
-		Rendition int
-	}
+type probeSession struct {
+	sessionRecord
+	Rendition int
+}
+
+// requestResumeTicket joins stream-3 at a rendition that does not exist, and leaves after the session record.
+func (w *workload) requestResumeTicket(random *rand.Rand) (session probeSession) {
 	w.waitUntil("a probe has a resume ticket", func() bool {
 		answer := w.sendProbe(random, func(url.Values) request { return buildViewerRequest("stream-3", "rendition=none&token="+w.playToken) })
 		if !answer.isAccepted() {
@@ -87,6 +78,23 @@ func (w *workload) sendBadRequests(random *rand.Rand) {
 		_, body, err := readRecord(silenceReader{answer, viewerSilenceTimeout})
 		return err == nil && json.Unmarshal(body, &session) == nil
 	})
+	return session
+}
+
+func buildViewerRequest(stream, query string) request {
+	return request{method: "GET", target: "/v1/streams/" + stream + "/live?" + query}
+}
+
+func (w *workload) sendBadRequests(random *rand.Rand) {
+	probe := func(name string, r request, expected string) {
+		r.client = "probe"
+		answer := w.sendProbe(random, func(url.Values) request { return r })
+		if answer.connection != nil {
+			answer.connection.Close()
+		}
+		w.addExpectation(name, fmt.Sprint(answer.status, " ", answer.Code), expected)
+	}
+	session := w.requestResumeTicket(random)
 	w.addExpectation("unknown rendition", fmt.Sprint(session.Rendition), fmt.Sprint(len(renditionNames)-1))
 	alteredTicket := []byte(session.Ticket)
 	alteredTicket[len(alteredTicket)/2] = map[bool]byte{false: 'A', true: 'B'}[alteredTicket[len(alteredTicket)/2] == 'A']
@@ -175,7 +183,8 @@ func (w *workload) sendConflictToViewer(random *rand.Rand) {
 	v := w.startViewer(ctx, stream, classSlow, 0, "", 0)
 	records, digest := encodeProbeSegment(time.Now(), 'a', 100, 10*time.Second)
 	for rendition := range renditionNames {
-		w.addEvent(event{Kind: kindSent, Stream: stream, Sequence: granted.Epoch << 32, Rendition: rendition, Digest: digest})
+		w.addEvent(event{Kind: kindSent, Stream: stream, Sequence: granted.Epoch << 32, Rendition: rendition,
+			Digest: digest, Ladder: defaultLadder})
 	}
 	_, _ = answer.connection.Write(records) // a failed write ends the read too
 	w.addExpectation(stream+", first bytes", readIngestError(answer, true), "acked")
@@ -219,7 +228,8 @@ func (w *workload) sendBadRecords(random *rand.Rand) {
 			}
 			defer answer.connection.Close()
 			for rendition := range renditionNames {
-				w.addEvent(event{Kind: kindSent, Stream: c.name, Sequence: granted.Epoch << 32, Rendition: rendition, Digest: digest})
+				w.addEvent(event{Kind: kindSent, Stream: c.name, Sequence: granted.Epoch << 32, Rendition: rendition,
+					Digest: digest, Ladder: defaultLadder})
 			}
 			// A failed write ends the read too, and the probe is repeated: its gateway may have been killed.
 			_, _ = answer.connection.Write(append(encodeRecord(200, []byte("an unknown type")), goodRecords...))

@@ -11,7 +11,9 @@ import (
 
 func (p *publisher) checkConnection(ctx context.Context) {
 	c := p.current
-	if c == nil {
+	if p.outcome.Load() != nil {
+		return
+	} else if c == nil {
 		p.startAttach(ctx, "resume", p.listGateways(p.session.Fallbacks...))
 		return
 	}
@@ -26,9 +28,13 @@ func (p *publisher) checkConnection(ctx context.Context) {
 	}
 	switch {
 	case c.isEndSent:
-	case p.isCaptureOver() && len(p.unacked) == 0 && !p.isAttaching:
+	case p.isDone() && p.sendsEnd() && !p.isAttaching:
 		c.isEndSent = true
-		p.addOwnEvent(event{Kind: kindEndSent, Sequence: p.epoch.Load() << 32})
+		end := event{Kind: kindEndSent, Sequence: p.epoch.Load() << 32}
+		if len(p.unacked) > 0 {
+			end.Detail = "unacked"
+		}
+		p.addOwnEvent(end)
 		p.sendRecord(encodeRecord(ingestEnd, nil))
 	case time.Since(c.writeTime) > time.Second:
 		p.sendRecord(encodePending(nil, nil))
@@ -50,6 +56,7 @@ func (p *publisher) startAttach(ctx context.Context, reason string, candidateURL
 	}
 	r := p.buildAttachRequest(query)
 	r.isResume = reason == "resume"
+	results := p.attachResults
 	go func() {
 		attemptContext, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
@@ -58,9 +65,10 @@ func (p *publisher) startAttach(ctx context.Context, reason string, candidateURL
 			waitForDuration(ctx, answer.getRetryDelay())
 		}
 		select {
-		case p.attachResults <- attachResult{answer, reason}:
+		case results <- attachResult{answer, reason}:
 		case <-ctx.Done():
 			if answer.isAccepted() {
+				p.addEvent(event{Kind: kindAbandoned, Client: p.name, Node: answer.relayID})
 				answer.connection.Close()
 			}
 		}
@@ -85,11 +93,12 @@ func (p *publisher) handleAttachResult(ctx context.Context, result attachResult)
 			_, _ = c.connection.Write(record) // the reader reports a broken connection
 		}
 	}()
+	records := p.records
 	go func() {
 		for record := (gatewayRecord{source: c}); record.err == nil; {
 			record.recordType, record.body, record.err = readRecord(c.reader)
 			select {
-			case p.records <- record:
+			case records <- record:
 			case <-ctx.Done():
 				return
 			}
@@ -106,7 +115,7 @@ func (p *publisher) sendBacklog() {
 	for _, index := range slices.Sorted(maps.Keys(p.unacked)) {
 		buffered := p.unacked[index]
 		age := time.Since(buffered.chunks[0].captureTime) - segmentDuration
-		if len(buffered.chunks) == chunksPerSegment && (buffered.isLive || age >= maxAge) {
+		if len(buffered.chunks) == chunksPerSegment && (buffered.isLive || p.isBackfill || age >= maxAge) {
 			if skipped = append(skipped, index); !buffered.isLive {
 				maxAge = 1500 * time.Millisecond
 			}

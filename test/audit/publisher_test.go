@@ -1,8 +1,11 @@
 package audit
 
 import (
+	"cmp"
 	"context"
+	"encoding/binary"
 	"encoding/json"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"net/http"
@@ -14,13 +17,30 @@ import (
 
 const publisherStallTimeout = 700 * time.Millisecond
 
+const (
+	outcomeFinished  = "finished"  // after the end record
+	outcomeContinued = "continued" // the next epoch has another ladder
+	outcomeLeft      = "left"      // without an end record
+	outcomeStopped   = "stopped"   // by its context
+)
+
+// raiseKind says whether an epoch has higher bitrates than its predecessor.
+type raiseKind string
+
+const (
+	raiseAny     raiseKind = "any"
+	raiseFitting raiseKind = "fitting" // the cluster has ample capacity, so nobody may be lowered further or queued
+)
+
 // publisher implements docs/ingest-protocol.md. The atomic fields are for other goroutines.
 type publisher struct {
 	*cluster
 	name, stream string
 	random       *rand.Rand
 	pinnedURL    string // if set, the publisher attaches only there and ignores handoffs
-	bitrates     []int  // one per entry of renditionNames
+	ladder       ladder
+	raise        raiseKind
+	succession
 
 	grant            string
 	session          sessionRecord
@@ -34,6 +54,8 @@ type publisher struct {
 	captureStart     time.Time
 	chunkCount       int
 	unacked          map[uint64]*bufferedSegment
+	isBackfill       bool
+	ackTime          time.Time // of the latest new ack, or of the start of the backfill
 
 	epoch         atomic.Uint64 // set once the grant is attached
 	capturedCount atomic.Uint64 // complete segments
@@ -41,7 +63,7 @@ type publisher struct {
 	isLate        atomic.Bool   // new chunks are too old to be shown
 	shouldEnd     atomic.Bool
 	silences      chan context.Context   // the publisher is silent until a received context ends, and then resumes at any relay
-	outcome       atomic.Pointer[string] // "finished" after a clean end, else the code that ended the broadcast
+	outcome       atomic.Pointer[string] // an outcome constant, or the code that ended the broadcast
 }
 
 type bufferedSegment struct {
@@ -74,7 +96,8 @@ func (c *cluster) buildIngestRequest(client, stream, grant string, query url.Val
 	r := request{client: client, method: "POST", target: "/v1/streams/" + stream + "/ingest?" + query.Encode(), header: http.Header{"Authorization": {"Bearer " + c.publishToken}}}
 	if grant != "" {
 		r.method = "GET"
-		maps.Copy(r.header, http.Header{"Connection": {"Upgrade"}, "Upgrade": {"vokalo-ingest/1"}, "Vokalo-Grant": {grant}, "Vokalo-Broadcast": {formatBroadcastHeader(renditionBitrates)}})
+		maps.Copy(r.header, http.Header{"Connection": {"Upgrade"}, "Upgrade": {"vokalo-ingest/1"},
+			"Vokalo-Grant": {grant}, "Vokalo-Broadcast": {defaultLadder.formatHeader()}})
 	}
 	return r
 }
@@ -130,28 +153,54 @@ func (p *publisher) buildAttachRequest(query url.Values) request {
 	if p.pinnedURL != "" {
 		query.Set("pin", "1")
 	}
+	if p.incoming != nil && !p.isBackfill {
+		query.Set("continues", fmt.Sprint(p.incoming.previousEpoch))
+	}
 	r := p.buildIngestRequest(p.name, p.stream, p.grant, query)
-	r.header.Set("Vokalo-Broadcast", formatBroadcastHeader(p.bitrates))
+	r.header.Set("Vokalo-Broadcast", p.ladder.formatHeader())
+	if p.isBackfill {
+		r.header.Del("Vokalo-Grant")
+		r.header.Set("Vokalo-Backfill", p.grant)
+	}
 	return r
 }
 
-// publishStream returns when ctx or the broadcast ends.
-func (p *publisher) publishStream(ctx context.Context) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	granted := p.requestGrant(ctx, p.random, p.name, p.stream)
-	if !granted.isAccepted() {
+// publishStream returns when ctx or the broadcast ends. It gives up opening the broadcast when openContext ends.
+func (p *publisher) publishStream(ctx, openContext context.Context) {
+	granted := p.requestGrant(openContext, p.random, p.name, p.stream)
+	if granted == nil {
+		return
+	} else if !granted.isAccepted() {
+		p.outcome.Store(&granted.Code)
 		return
 	}
-	p.grant, p.stallTimeout = granted.Grant, publisherStallTimeout
-	p.unacked, p.attachResults, p.records = map[uint64]*bufferedSegment{}, make(chan attachResult), make(chan gatewayRecord, 64)
-	if slices.Compare(p.bitrates, renditionBitrates) > 0 {
-		p.addOwnEvent(event{Kind: kindRaised, Sequence: granted.Epoch << 32})
+	p.grant, p.stallTimeout, p.unacked = granted.Grant, publisherStallTimeout, map[uint64]*bufferedSegment{}
+	if p.raise != "" {
+		p.addOwnEvent(event{Kind: kindRaised, Sequence: granted.Epoch << 32, Detail: string(p.raise)})
 	}
-	attached := p.requestUntilAnswered(ctx, func() []string { return p.listGateways() }, p.buildAttachRequest)
+	attached := p.requestUntilAnswered(openContext, func() []string { return p.listGateways() }, p.buildAttachRequest)
+	if attached == nil {
+		return
+	}
 	p.captureStart = time.Now()
-	p.handleAttachResult(ctx, attachResult{attached, "join"})
 	p.epoch.Store(granted.Epoch)
+	if attached.isAccepted() && p.onAccept != nil {
+		p.onAccept()
+	}
+	p.runConnections(ctx, attached)
+	p.addOwnEvent(event{Kind: kindFinished, Sequence: granted.Epoch << 32, Detail: p.getOutcome()})
+}
+
+func (p *publisher) getOutcome() string {
+	return *cmp.Or(p.outcome.Load(), new(outcomeStopped))
+}
+
+// runConnections resumes and follows handoffs until there is an outcome or ctx ends. attached may be nil.
+func (p *publisher) runConnections(ctx context.Context, attached *response) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	p.attachResults, p.records = make(chan attachResult), make(chan gatewayRecord, 64)
+	p.handleAttachResult(ctx, attachResult{attached, "join"})
 	ticker := time.NewTicker(50 * time.Millisecond)
 	defer ticker.Stop()
 	for p.outcome.Load() == nil && ctx.Err() == nil {
@@ -163,7 +212,9 @@ func (p *publisher) publishStream(ctx context.Context) {
 		case silence := <-p.silences:
 			p.staySilent(silence)
 		case <-ticker.C:
+			p.advanceLadderChanges()
 			p.captureChunks()
+			p.leaveWhenDone()
 			p.checkConnection(ctx)
 		}
 	}
@@ -181,20 +232,28 @@ func (p *publisher) staySilent(ctx context.Context) {
 }
 
 func (p *publisher) isCaptureOver() bool {
-	return p.shouldEnd.Load() && p.chunkCount%chunksPerSegment == 0
+	isAtLimit := p.segmentLimit > 0 && p.chunkCount >= p.segmentLimit*chunksPerSegment
+	return p.isBackfill || (p.shouldEnd.Load() || isAtLimit || p.isContinued()) && p.chunkCount%chunksPerSegment == 0
 }
 
 func (p *publisher) captureChunks() {
+	if p.isHeld() {
+		return
+	}
 	for time.Since(p.captureStart) >= time.Duration(p.chunkCount+1)*chunkDuration && !p.isCaptureOver() {
 		next := chunk{index: uint64(p.chunkCount / chunksPerSegment), number: p.chunkCount % chunksPerSegment}
 		next.captureTime = p.captureStart.Add(time.Duration(next.index) * segmentDuration)
 		if p.isLate.Load() {
 			next.extraAge = 10 * time.Second
 		}
-		for _, bitrate := range p.bitrates {
-			part := make([]byte, bitrate/8/chunksPerSegment-p.random.IntN(32))
-			for i := range part {
-				part[i] = byte(p.random.Uint32())
+		sequence := p.epoch.Load()<<32 | next.index
+		for _, rendition := range p.ladder {
+			part := make([]byte, rendition.Bitrate/8/chunksPerSegment-p.random.IntN(32))
+			for offset := 0; offset+8 <= len(part); offset += 8 {
+				binary.LittleEndian.PutUint64(part[offset:], p.random.Uint64())
+			}
+			if next.number == 0 {
+				copy(part, formatLabel(p.stream, sequence))
 			}
 			next.parts = append(next.parts, part)
 		}
@@ -203,7 +262,7 @@ func (p *publisher) captureChunks() {
 		}
 		buffered := p.unacked[next.index]
 		buffered.chunks = append(buffered.chunks, next)
-		recordSentChunks(p.addOwnEvent, p.epoch.Load()<<32|next.index, buffered.chunks, next.captureTime.Sub(p.start))
+		recordSentChunks(p.addOwnEvent, sequence, p.ladder, buffered.chunks, next.captureTime.Sub(p.start))
 		if p.chunkCount++; len(buffered.chunks) == chunksPerSegment {
 			p.capturedCount.Add(1)
 		}
@@ -246,7 +305,7 @@ func (p *publisher) handleRecord(ctx context.Context, record gatewayRecord) {
 		return
 	}
 	if record.err != nil && p.current.isEndSent {
-		p.outcome.Store(new("finished"))
+		p.outcome.Store(new(outcomeFinished))
 		return
 	} else if record.err != nil {
 		p.closeConnection(event{Kind: kindClosedByNode, Detail: record.err.Error(), Since: p.current.writeTime.Sub(p.start)})
@@ -291,8 +350,9 @@ func (p *publisher) handleStatus(status gatewayStatus) {
 	p.current.receivedCount = status.receivedCount
 	for _, index := range status.acked {
 		p.addOwnEvent(event{Kind: kindAcked, Sequence: p.epoch.Load()<<32 | index})
-		if index < p.capturedCount.Load() { // otherwise the ack is early, which the checks report
+		if index < p.capturedCount.Load() && p.unacked[index] != nil { // the checks report an early ack
 			delete(p.unacked, index)
+			p.ackTime = time.Now()
 		}
 	}
 	for p.ackedCount.Load() < p.capturedCount.Load() && p.unacked[p.ackedCount.Load()] == nil {

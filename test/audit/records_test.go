@@ -2,13 +2,13 @@ package audit
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"hash/maphash"
 	"io"
-	"strings"
 	"time"
 )
 
@@ -26,19 +26,34 @@ const (
 )
 
 var (
-	renditionNames    = []string{"low", "medium", "high"}
-	renditionBitrates = []int{24000, 48000, 96000}
-	castagnoliTable   = crc32.MakeTable(crc32.Castagnoli)
-	errMalformed      = errors.New("malformed record")
+	renditionNames  = []string{"low", "medium", "high"}
+	defaultLadder   = newLadder(24000, 48000, 96000)
+	castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+	errMalformed    = errors.New("malformed record")
+	digestSeed      = maphash.MakeSeed()
 )
 
-// formatBroadcastHeader returns the value of Vokalo-Broadcast for one bitrate per entry of renditionNames.
-func formatBroadcastHeader(bitrates []int) string {
-	var renditions []string
-	for index, name := range renditionNames {
-		renditions = append(renditions, fmt.Sprintf(`{"name":%q,"bitrate":%d}`, name, bitrates[index]))
+type rendition struct {
+	Name    string `json:"name"`
+	Bitrate int    `json:"bitrate"`
+}
+
+type ladder []rendition
+
+// newLadder takes one bitrate per entry of renditionNames, and leaves out those that are 0.
+func newLadder(bitrates ...int) (renditions ladder) {
+	for index, bitrate := range bitrates {
+		if bitrate > 0 {
+			renditions = append(renditions, rendition{renditionNames[index], bitrate})
+		}
 	}
-	return `{"format":"synthetic","renditions":[` + strings.Join(renditions, ",") + `]}`
+	return renditions
+}
+
+// formatHeader returns the value of Vokalo-Broadcast.
+func (l ladder) formatHeader() string {
+	renditions, _ := json.Marshal(l) // strings and integers always encode
+	return fmt.Sprintf(`{"format":"synthetic","renditions":%s}`, renditions)
 }
 
 func encodeRecord(recordType byte, body []byte) []byte {
@@ -61,17 +76,22 @@ func readRecord(reader io.Reader) (recordType byte, body []byte, err error) {
 
 // computeDigest covers everything about a segment that the broadcaster determines.
 func computeDigest(captureMicroseconds, durationMicroseconds uint64, payload []byte) uint64 {
-	sum := sha256.Sum256(append(appendUints(nil, captureMicroseconds, durationMicroseconds), payload...))
-	return binary.BigEndian.Uint64(sum[:])
+	fields := [...]uint64{captureMicroseconds, durationMicroseconds, maphash.Bytes(digestSeed, payload)}
+	return maphash.Comparable(digestSeed, fields)
 }
 
-// parseSegment fills Sequence, Rendition and Digest.
-func parseSegment(body []byte) (event, error) {
-	const headerSize = 26
-	if len(body) < headerSize || crc32.Checksum(body[headerSize:], castagnoliTable) != binary.BigEndian.Uint32(body[22:]) || body[9]&1 == 0 {
-		return event{}, fmt.Errorf("%w: segment of %d bytes is truncated, fails its CRC-32C or lacks its keyframe flag", errMalformed, len(body))
+const segmentHeaderSize = 26
+
+// parseSegment fills Sequence, Rendition and Digest. Only real video may lack the keyframe flag.
+func parseSegment(body []byte, stream string) (event, error) {
+	if len(body) < segmentHeaderSize {
+		return event{}, fmt.Errorf("%w: segment of %d bytes", errMalformed, len(body))
 	}
-	digest := computeDigest(binary.BigEndian.Uint64(body[10:]), uint64(binary.BigEndian.Uint32(body[18:])), body[headerSize:])
+	payload, lacksKeyframe := body[segmentHeaderSize:], body[9]&1 == 0 && !isVideoStream(stream)
+	if lacksKeyframe || crc32.Checksum(payload, castagnoliTable) != binary.BigEndian.Uint32(body[22:]) {
+		return event{}, fmt.Errorf("%w: a segment fails its CRC-32C or lacks its keyframe flag", errMalformed)
+	}
+	digest := computeDigest(binary.BigEndian.Uint64(body[10:]), uint64(binary.BigEndian.Uint32(body[18:])), payload)
 	return event{Sequence: binary.BigEndian.Uint64(body), Rendition: int(body[8]), Digest: digest}, nil
 }
 
@@ -116,8 +136,8 @@ func (c chunk) encodeRecord(isRequested bool) []byte {
 }
 
 // recordSentChunks records the last of chunks, which are the start of a segment, and the segment if it is complete.
-func recordSentChunks(addEvent func(event), sequence uint64, chunks []chunk, since time.Duration) {
-	for rendition := range renditionNames {
+func recordSentChunks(addEvent func(event), sequence uint64, renditions ladder, chunks []chunk, since time.Duration) {
+	for rendition := range renditions {
 		e := event{Kind: kindChunkSent, Sequence: sequence, Rendition: rendition, Since: since}
 		var payload []byte
 		var prefixDigests []uint64
@@ -128,6 +148,7 @@ func recordSentChunks(addEvent func(event), sequence uint64, chunks []chunk, sin
 		}
 		if addEvent(e); len(chunks) == chunksPerSegment {
 			e.Kind, e.PrefixDigests, e.PayloadDigest = kindSent, prefixDigests, computeDigest(0, 0, payload)
+			e.Ladder = renditions
 			addEvent(e)
 		}
 	}

@@ -32,22 +32,27 @@ type request struct {
 	isResume               bool
 	hasSmallReceiveBuffer  bool
 	usesHTTP2              bool
+	// A viewer's request has its stream. A newcomer's also has its class, and the ticket that it sends.
+	stream, queueTicket string
+	class               viewerClass
 }
 
 // response is the answer at the end of a redirect chain. Only an open stream of records has a connection.
 type response struct {
-	status       int
-	relayURL     string
-	relayID      string
-	connection   net.Conn
-	reader       *bufio.Reader
-	Code         string `json:"code"`
-	Message      string `json:"message"`
-	RetryAfterMS int64  `json:"retry_after_ms"`
-	Ticket       string `json:"ticket"`
-	Epoch        uint64 `json:"epoch"`
-	Grant        string `json:"grant"`
-	Gap          *struct {
+	status        int
+	relayURL      string
+	relayID       string
+	redirectCount int
+	connection    net.Conn
+	reader        *bufio.Reader
+	Code          string `json:"code"`
+	Message       string `json:"message"`
+	RetryAfterMS  int64  `json:"retry_after_ms"`
+	EstimateMS    int64  `json:"estimated_wait_ms"`
+	Ticket        string `json:"ticket"`
+	Epoch         uint64 `json:"epoch"`
+	Grant         string `json:"grant"`
+	Gap           *struct {
 		First uint64 `json:"first,string"`
 		Last  uint64 `json:"last,string"`
 	} `json:"gap"`
@@ -65,7 +70,13 @@ func (r *response) getRetryDelay() time.Duration {
 
 // getRelayID returns "" if no relay has the scheme, host and port of target.
 func (c *cluster) getRelayID(target *url.URL) string {
-	return c.relayIDs[target.Scheme+"://"+target.Host]
+	return c.findRelayID(target.Scheme + "://" + target.Host)
+}
+
+func (c *cluster) findRelayID(baseURL string) string {
+	value, _ := c.relayIDs.Load(baseURL)
+	id, _ := value.(string)
+	return id
 }
 
 // checkRedirect keeps an http.Client at this cluster's nodes.
@@ -83,8 +94,11 @@ func (c *cluster) sendRequest(ctx context.Context, r request, relayURL string) *
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
 	url := relayURL + r.target
-	for range 6 {
+	for redirectCount := range 6 {
 		answer, location := c.exchangeHeaders(ctx, r, url)
+		if answer != nil {
+			answer.redirectCount = redirectCount
+		}
 		if location == "" {
 			return answer
 		}
@@ -158,21 +172,33 @@ func (c *cluster) exchangeHeaders(ctx context.Context, r request, url string) (a
 	if err != nil {
 		return nil, ""
 	}
-	hintSeconds, _ := strconv.ParseInt(httpResponse.Header.Get("Retry-After"), 10, 64)
-	if json.Unmarshal(body, answer) != nil || hintSeconds != (answer.RetryAfterMS+999)/1000 || (answer.Code == "queued" && answer.Ticket == "") {
-		c.addEvent(event{Kind: kindMalformed, Client: r.client, Node: answer.relayID, Detail: fmt.Sprintf("status %d, Retry-After %d, body %s", answer.status, hintSeconds, body)})
-	}
-	if !answer.isAccepted() {
-		c.addEvent(event{
-			Kind: kindRefused, Client: r.client, Node: answer.relayID, Detail: answer.Code, Message: answer.Message,
-			IsResume: r.isResume, Duration: time.Duration(answer.RetryAfterMS) * time.Millisecond,
-		})
-	}
+	c.parseAnswer(r, answer, httpResponse.Header, body)
 	return answer, ""
 }
 
+// parseAnswer fills answer from its JSON body, and records it if it is a refusal.
+func (c *cluster) parseAnswer(r request, answer *response, header http.Header, body []byte) {
+	hintSeconds, _ := strconv.ParseInt(header.Get("Retry-After"), 10, 64)
+	err := json.Unmarshal(body, answer)
+	if err != nil || hintSeconds != (answer.RetryAfterMS+999)/1000 || answer.Code == "queued" && answer.Ticket == "" {
+		detail := fmt.Sprintf("status %d, Retry-After %d, body %s", answer.status, hintSeconds, body)
+		c.addEvent(event{Kind: kindMalformed, Client: r.client, Node: answer.relayID, Detail: detail})
+	}
+	if answer.isAccepted() {
+		return
+	}
+	c.addEvent(event{
+		Kind: kindRefused, Client: r.client, Class: r.class, Stream: r.stream, Node: answer.relayID,
+		Detail: answer.Code, Message: answer.Message, IsResume: r.isResume,
+		Duration: time.Duration(answer.RetryAfterMS) * time.Millisecond,
+		Estimate: time.Duration(answer.EstimateMS) * time.Millisecond,
+		Ticket:   computeDigest(0, 0, []byte(answer.Ticket)), SentTicket: computeDigest(0, 0, []byte(r.queueTicket)),
+	})
+}
+
 // raceRequests starts the next candidate whenever an attempt fails or delay passes. It returns the first acceptance
-// or final refusal, else the last refusal, else nil.
+// or final refusal, else the last refusal, preferring "queued", else nil. After the last candidate, a viewer that has
+// a refusal waits for a silent relay no longer than delay.
 func (c *cluster) raceRequests(ctx context.Context, r request, candidateURLs []string, delay time.Duration) (result *response) {
 	ctx, cancel := context.WithCancel(ctx)
 	answers := make(chan *response, len(candidateURLs))
@@ -194,16 +220,24 @@ func (c *cluster) raceRequests(ctx context.Context, r request, candidateURLs []s
 			candidateURLs, nextStart = candidateURLs[1:], time.After(delay)
 			runningCount++
 		}
+		var giveUp <-chan time.Time
+		if len(candidateURLs) == 0 && result != nil && r.stream != "" {
+			nextStart, giveUp = nil, time.After(delay)
+		}
 		select {
 		case <-nextStart:
+		case <-giveUp:
+			return result
 		case answer := <-answers:
 			runningCount--
 			if answer == nil {
 				continue
 			}
-			result = answer
 			if answer.Code != "unavailable" && (!r.isResume || answer.Code != "queued" && answer.Code != "unknown_stream") {
-				return result
+				return answer
+			}
+			if result == nil || result.Code != "queued" {
+				result = answer
 			}
 		}
 	}

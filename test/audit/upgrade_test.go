@@ -20,19 +20,13 @@ const previousRelease = "0001eadc"
 func TestUpgrade(t *testing.T) {
 	checks := maps.Clone(safetyChecks)
 	maps.Copy(checks, singleFaultChecks)
-	checks["coverage"] = checkUpgradeCoverage
+	checks["continuity"] = checkContinuity
+	checks["coverage"] = requireEvents(
+		"acked stored segment part ended granted hall_down removable playlist hls_segment")
 	release, executable := buildRelease(t, previousRelease), buildExecutable(t)
-	runAudit(t, release, checks, func(w *workload) { w.upgradeCluster(executable) })
-}
-
-func checkUpgradeCoverage(history []event, report reportFunc) {
-	counts := countEvents(history)
-	const expected = "acked stored segment part ended granted hall_down removable playlist hls_segment"
-	for name := range strings.FieldsSeq(expected) {
-		if counts[name] == 0 {
-			report(event{}, "the history has no %s event", name)
-		}
-	}
+	runAudit(t, release, getTourLayout(), checks, func(w *workload) bool {
+		return w.runTour(func() { w.upgradeCluster(executable) })
+	})
 }
 
 // buildRelease builds commit from the repository's history.
@@ -67,12 +61,7 @@ func (w *workload) upgradeNode(n *node, executable string, hasEncoder bool) {
 	}
 	n.executable = executable
 	w.startNode(n)
-	for _, other := range w.nodes {
-		w.waitUntil(other.id+" is ready after the upgrade of "+n.id, func() bool {
-			status, _ := w.fetchURL("GET", other.monitorURL+"/readyz", "")
-			return status == http.StatusOK
-		})
-	}
+	w.waitUntilReady()
 }
 
 // probeExistingTokens requires that an old and an upgraded relay each let a seller in and serve the archive.

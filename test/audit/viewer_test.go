@@ -39,8 +39,11 @@ type viewer struct {
 	requestsParts      bool
 	usesHTTP2          bool
 	random             *rand.Rand
+	onAccept           func() // if not nil, called for each accepted connection
 
-	session          sessionRecord // its Ticket is a queue ticket until the first session record
+	epoch            uint64                   // of the latest session record
+	connection       atomic.Pointer[response] // nil while it has none, or after dropConnection
+	session          sessionRecord            // its Ticket is a queue ticket until the first session record
 	isAdmitted       bool
 	hasParts         bool // by the latest session record
 	partial          partialSegment
@@ -88,10 +91,21 @@ func (v *viewer) buildRequest(handoffReason string) request {
 	if v.class == classPinned {
 		query.Set("pin", "1")
 	}
-	return request{
-		client: v.name, method: "GET", target: "/v1/streams/" + v.stream + "/live?" + query.Encode(),
+	r := request{
+		client: v.name, stream: v.stream, method: "GET", target: "/v1/streams/" + v.stream + "/live?" + query.Encode(),
 		isResume: v.isAdmitted && handoffReason == "", hasSmallReceiveBuffer: v.class == classSlow || v.class == classStalling,
 		usesHTTP2: v.usesHTTP2,
+	}
+	if !v.isAdmitted {
+		r.class, r.queueTicket = v.class, v.session.Ticket
+	}
+	return r
+}
+
+// dropConnection closes the viewer's connection, as a change of its network would.
+func (v *viewer) dropConnection() {
+	if current := v.connection.Swap(nil); current != nil {
+		current.connection.Close()
 	}
 }
 
@@ -110,7 +124,12 @@ func (v *viewer) watchStream(ctx context.Context) {
 			detail := map[bool]string{false: "join", true: "resume"}[v.isAdmitted]
 			for answer != nil {
 				previousURL = answer.relayURL
-				v.addOwnEvent(event{Kind: kindAccepted, Detail: detail, Rendition: v.requestedRendition}, answer)
+				accepted := event{Kind: kindAccepted, Detail: detail, Rendition: v.requestedRendition}
+				accepted.Index = uint64(answer.redirectCount)
+				v.addOwnEvent(accepted, answer)
+				if v.onAccept != nil {
+					v.onAccept()
+				}
 				var isEnded bool
 				if answer, detail, isEnded = v.readConnection(ctx, answer); isEnded {
 					return
@@ -129,6 +148,9 @@ func (v *viewer) watchStream(ctx context.Context) {
 			return
 		case answer.Ticket != "":
 			v.session.Ticket = answer.Ticket
+		}
+		if v.isAdmitted && answer != nil && answer.Code == "queued" {
+			v.addOwnEvent(event{Kind: kindDisplaced, Duration: answer.getRetryDelay()}, answer)
 		}
 		waitForDuration(ctx, answer.getRetryDelay())
 	}
@@ -151,7 +173,9 @@ func (r silenceReader) Read(buffer []byte) (int, error) {
 // readConnection reads until the connection is over, and closes it. After a handoff it returns the next connection.
 func (v *viewer) readConnection(ctx context.Context, current *response) (next *response, reason string, isEnded bool) {
 	outcome := event{Kind: kindLeft, Detail: "finished"}
+	v.connection.Store(current)
 	defer func() {
+		v.connection.Store(nil)
 		v.addOwnEvent(outcome, current)
 		current.connection.Close()
 	}()
@@ -173,6 +197,8 @@ func (v *viewer) readConnection(ctx context.Context, current *response) (next *r
 			outcome = event{Kind: kindMalformed, Detail: err.Error()}
 		case errors.Is(err, os.ErrDeadlineExceeded):
 			outcome.Detail = "silence"
+		case err != nil && v.connection.Load() == nil:
+			outcome.Detail = "dropped"
 		case err != nil:
 			outcome = event{Kind: kindClosedByNode, Detail: err.Error()}
 		case recordType == viewerEnd:
@@ -206,7 +232,10 @@ func (v *viewer) handleRecord(ctx context.Context, current *response, recordType
 		if err = json.Unmarshal(body, &session); err == nil {
 			if !v.isAdmitted {
 				v.addOwnEvent(event{Kind: kindJoined, Sequence: session.Broadcast.Epoch << 32}, current)
+			} else if session.Broadcast.Epoch != v.epoch {
+				v.addOwnEvent(event{Kind: kindSession, Sequence: session.Broadcast.Epoch << 32}, current)
 			}
+			v.epoch = session.Broadcast.Epoch
 			v.session, v.currentRendition, v.hasParts, v.isAdmitted = session.sessionRecord, session.Rendition, session.Parts, true
 		}
 	case viewerHeartbeat:
@@ -225,7 +254,7 @@ func (v *viewer) handleRecord(ctx context.Context, current *response, recordType
 		if !v.hasParts {
 			return handoff, fmt.Errorf("%w: a part in a session without parts", errMalformed)
 		}
-		received, isLast, err := v.partial.addPart(body)
+		received, isLast, err := v.partial.addPart(body, v.stream)
 		if err != nil {
 			return handoff, err
 		}
@@ -237,7 +266,7 @@ func (v *viewer) handleRecord(ctx context.Context, current *response, recordType
 		received.Detail = "parts"
 		v.handleSegment(ctx, current, received)
 	case viewerSegment:
-		received, err := parseSegment(body)
+		received, err := parseSegment(body, v.stream)
 		if err != nil {
 			return handoff, err
 		}

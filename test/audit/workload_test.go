@@ -11,10 +11,9 @@ import (
 )
 
 const (
-	streamCount       = 8
-	baseViewerCount   = 110 // about a third of the capacity at scale 1
-	crowdViewerCount  = 350
-	relayMbpsPerScale = 5
+	streamCount      = 8
+	baseViewerCount  = 110 // about a third of the capacity at scale 1
+	crowdViewerCount = 350
 )
 
 // workload is the clients of one run.
@@ -23,6 +22,7 @@ type workload struct {
 	seed          uint64
 	scale         int
 	clientContext context.Context
+	stopClients   context.CancelFunc
 	clients       sync.WaitGroup
 	viewers       []*viewer // those that stay for the whole run
 
@@ -46,13 +46,26 @@ func (w *workload) createClientName(prefix string) string {
 }
 
 func (w *workload) startPublisher(ctx context.Context, stream, pinnedURL string) *publisher {
-	return w.startPublisherWithBitrates(ctx, stream, pinnedURL, renditionBitrates)
+	return w.startPublisherWithLadder(ctx, stream, pinnedURL, defaultLadder)
 }
 
-func (w *workload) startPublisherWithBitrates(ctx context.Context, stream, pinnedURL string, bitrates []int) *publisher {
+func (w *workload) createPublisher(stream string, renditions ladder) *publisher {
 	name := w.createClientName("publisher")
-	p := &publisher{cluster: w.cluster, name: name, stream: stream, random: w.newRandom(name), pinnedURL: pinnedURL, bitrates: bitrates, silences: make(chan context.Context, 1)}
-	w.clients.Go(func() { p.publishStream(ctx) })
+	return &publisher{
+		cluster: w.cluster, name: name, stream: stream, random: w.newRandom(name), ladder: renditions,
+		silences: make(chan context.Context, 1),
+	}
+}
+
+func (w *workload) startPublisherWithLadder(
+	ctx context.Context, stream, pinnedURL string, renditions ladder,
+) *publisher {
+	p := w.createPublisher(stream, renditions)
+	p.pinnedURL = pinnedURL
+	if !slices.Equal(renditions, defaultLadder) {
+		p.raise = raiseAny
+	}
+	w.clients.Go(func() { p.publishStream(ctx, ctx) })
 	return p
 }
 
@@ -75,7 +88,7 @@ func (w *workload) createViewer(stream string, class viewerClass, rendition int,
 func (w *workload) startViewer(ctx context.Context, stream string, class viewerClass, rendition int, pinnedURL string, delay time.Duration) *viewer {
 	v := w.createViewer(stream, class, rendition, pinnedURL)
 	v.requestsParts = v.random.IntN(2) == 0
-	v.usesHTTP2 = *tlsFlag && v.random.IntN(2) == 0
+	v.usesHTTP2 = w.usesTLS && v.random.IntN(2) == 0
 	w.clients.Go(func() {
 		waitForDuration(ctx, delay)
 		v.watchStream(ctx)
@@ -158,30 +171,12 @@ func (w *workload) waitUntilRecovered() {
 	}
 	for _, p := range w.publishers {
 		if p.shouldEnd.Load() {
-			w.waitForOutcome(p, "finished")
+			w.waitForOutcome(p, outcomeFinished)
 		}
 	}
 	for _, v := range w.viewers {
 		if w.publishers[v.stream].shouldEnd.Load() {
 			w.waitUntil(v.name+" is told of the end", v.isFinished.Load)
 		}
-	}
-}
-
-// readEachHallAlone starts each origin while its peer is down, so that repair cannot hide a missing segment.
-func (w *workload) readEachHallAlone() {
-	broadcasts := map[segmentKey]bool{}
-	for _, e := range w.getEvents() {
-		if e.Kind == kindSent {
-			broadcasts[segmentKey{stream: e.Stream, sequence: e.Sequence >> 32}] = true
-		}
-	}
-	for _, origin := range w.origins {
-		w.startNode(origin)
-		w.waitUntil(origin.id+" answers", func() bool { return w.canExport(origin) })
-		for broadcast := range broadcasts {
-			w.recordStoredSegments(origin, broadcast.stream, broadcast.sequence)
-		}
-		w.killNodes(origin)
 	}
 }

@@ -3,7 +3,6 @@
 
 import argparse
 import concurrent.futures
-import contextlib
 import dataclasses
 import os
 import pathlib
@@ -13,7 +12,7 @@ import sys
 import tempfile
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable
 
 CASE_DIRECTORY = pathlib.Path(__file__).resolve().parent
 PROJECT_DIRECTORY = CASE_DIRECTORY.parent.parent
@@ -39,27 +38,33 @@ class Result:
 
 
 class CorePool:
-    """Divides this process's cores into sets, each of which holds CASES_PER_CORE_SET cases."""
+    """Holds sets of cores, each of which has CASES_PER_CORE_SET slots. A set is a list for taskset."""
 
-    def __init__(self, set_size: int) -> None:
-        cores = [str(core) for core in sorted(os.sched_getaffinity(0))]
-        starts = range(0, max(1, len(cores) - set_size + 1), set_size)
-        self.free_counts = {",".join(cores[start : start + set_size]): CASES_PER_CORE_SET for start in starts}
-        self.capacity = sum(self.free_counts.values())
+    def __init__(self) -> None:
+        self.free_counts: dict[str, int] = {}
         self.condition = threading.Condition()
 
-    @contextlib.contextmanager
-    def reserve_cores(self, slot_count: int) -> Iterator[str]:
+    def add_sets(self, core_sets: Iterable[str]) -> None:
+        for cores in core_sets:
+            self.release_slots(cores.strip(), CASES_PER_CORE_SET)
+
+    def reserve_slots(self, slot_count: int) -> str:
         with self.condition:
-            self.condition.wait_for(lambda: max(self.free_counts.values()) >= slot_count)
+            self.condition.wait_for(lambda: max(self.free_counts.values(), default=0) >= slot_count)
             cores = max(self.free_counts, key=self.free_counts.__getitem__)
             self.free_counts[cores] -= slot_count
-        try:
-            yield cores
-        finally:
-            with self.condition:
-                self.free_counts[cores] += slot_count
-                self.condition.notify_all()
+            return cores
+
+    def release_slots(self, cores: str, slot_count: int) -> None:
+        with self.condition:
+            self.free_counts[cores] = self.free_counts.get(cores, 0) + slot_count
+            self.condition.notify_all()
+
+
+def divide_own_cores(set_size: int) -> list[str]:
+    cores = [str(core) for core in sorted(os.sched_getaffinity(0))]
+    starts = range(0, max(1, len(cores) - set_size + 1), set_size)
+    return [",".join(cores[start : start + set_size]) for start in starts]
 
 
 def count_slots(case: str) -> int:
@@ -120,11 +125,18 @@ def run_case(case: str, cores: str, options: argparse.Namespace) -> Result:
 
 def run_cases(cases: list[str], expected_failures: list[str], options: argparse.Namespace) -> list[str]:
     """Runs the cases, prints each result, and returns the statuses in the order of cases."""
-    pool = CorePool(options.cores)
+    pool = CorePool()
+    if options.cores_from_stdin:
+        # sys.stdin would be locked at the interpreter's exit.
+        threading.Thread(target=pool.add_sets, args=[open(os.dup(0))], daemon=True).start()
+    else:
+        pool.add_sets(divide_own_cores(options.cores))
 
-    def run_on_free_cores(case: str) -> str:
-        with pool.reserve_cores(count_slots(case)) as cores:
+    def run_on_cores(case: str, cores: str) -> str:
+        try:
             result = run_case(case, cores, options)
+        finally:
+            pool.release_slots(cores, count_slots(case))
         status = classify_result(result.exit_code, case in expected_failures)
         line_count = {"FAIL": 30, "ERROR": 30, "XFAIL": 1}.get(status, 0)
         details = "".join(f"\n    {line[:400]}" for line in result.output_lines[-line_count:] if line_count)
@@ -132,8 +144,9 @@ def run_cases(cases: list[str], expected_failures: list[str], options: argparse.
         print(f"{status:5} {case} ({times}){details}", flush=True)
         return status
 
-    with concurrent.futures.ThreadPoolExecutor(pool.capacity) as executor:
-        return list(executor.map(run_on_free_cores, cases))
+    with concurrent.futures.ThreadPoolExecutor(len(cases)) as executor:
+        futures = [executor.submit(run_on_cores, case, pool.reserve_slots(count_slots(case))) for case in cases]
+        return [future.result() for future in futures]
 
 
 def main() -> int:
@@ -142,6 +155,8 @@ def main() -> int:
     parser.add_argument("prefixes", nargs="*", metavar="AREA[/SCRIPT]", help="default: every case")
     parser.add_argument("--long", action="store_true", help="run the cases of long-cases.txt instead of the others")
     parser.add_argument("--cores", type=int, default=2, help="cores for each case (default: 2)")
+    parser.add_argument("--cores-from-stdin", action="store_true", help="add a set of cores for each line, such as 4,5")
+    parser.add_argument("--build-only", action="store_true", help="build the earlier releases, and run no case")
     parser.add_argument("--output", type=pathlib.Path, default=PROJECT_DIRECTORY / "out/faults", help="log directory")
     options = parser.parse_intermixed_args()
 
@@ -160,6 +175,8 @@ def main() -> int:
     for variable, commit in RELEASE_COMMITS.items():
         if variable not in os.environ:
             os.environ[variable] = str(build_release(commit))
+    if options.build_only:
+        return 0
     options.output.mkdir(parents=True, exist_ok=True)
 
     statuses = run_cases(cases, expected_failures, options)

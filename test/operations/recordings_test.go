@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/client"
+	"github.com/vokalo-live/vokalo/client/admin"
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/cue"
-	"github.com/vokalo-live/vokalo/internal/directory/admin"
 	"github.com/vokalo-live/vokalo/internal/lab/cluster"
 	"github.com/vokalo-live/vokalo/internal/lab/scenario"
 	"github.com/vokalo-live/vokalo/internal/relay/replay"
@@ -80,14 +80,14 @@ func TestClipIsMadeByCueAndDeletedWithItsShowAlone(t *testing.T) {
 			}
 			return err == nil, err
 		})
-		token, err := c.GetKeys().SignClipToken(stream, clip.ID.String(), time.Now(), time.Hour)
+		token, err := c.GetKeys().SignClipToken(stream, clip.ID, time.Now(), time.Hour)
 		requireNoError(t, err)
-		file := requireAnswer(token, replay.ClipPrefix+clip.ID.String()+"/"+replay.FileName, http.StatusOK)
+		file := requireAnswer(token, replay.ClipPrefix+clip.ID+"/"+replay.FileName, http.StatusOK)
 		if !hasCue([]byte(file), cue.Cue{ID: receipt.ID, Data: `{"type":"sold"}`}) ||
 			clip.End.Sub(clip.Start) < time.Second {
 			t.Errorf("the clip %+v lacks its cue", clip)
 		}
-		lines := strings.Fields(requireAnswer(token, replay.ClipPrefix+clip.ID.String()+"/"+replay.PlaylistName,
+		lines := strings.Fields(requireAnswer(token, replay.ClipPrefix+clip.ID+"/"+replay.PlaylistName,
 			http.StatusOK))
 		requireAnswer(token, strings.TrimPrefix(lines[len(lines)-2], "../"), http.StatusOK)
 		requireAnswer(token, "latest/"+replay.PlaylistName, http.StatusUnauthorized)
@@ -104,7 +104,12 @@ func TestClipIsMadeByCueAndDeletedWithItsShowAlone(t *testing.T) {
 	}
 	first, stop := recordShow(0)
 	endShow(stop, first.Show)
-	second, stop := recordShow(first.ID.Last.Epoch())
+	getLastSequence := func(clip admin.Clip) segment.Sequence {
+		span, err := segment.ParseSpan(clip.ID)
+		requireNoError(t, err)
+		return span.Last
+	}
+	second, stop := recordShow(getLastSequence(first).Epoch())
 	secondPath := fmt.Sprint(replay.ShowPrefix, second.Show, "/", replay.EventName)
 	if text := requireAnswer(replayToken, secondPath, http.StatusOK); strings.Contains(text, "ENDLIST") {
 		t.Errorf("the playlist of a show on air is\n%s", text)
@@ -115,7 +120,7 @@ func TestClipIsMadeByCueAndDeletedWithItsShowAlone(t *testing.T) {
 		outside)
 	_, sellerErr := backend.DeleteShow(ctx, stream, first.Show)
 	_, openErr := c.Admin.DeleteShow(ctx, stream, second.Show)
-	_, unknownErr := backend.ReleaseClip(ctx, stream, segment.NewEpochSpan(9999, 9999))
+	_, unknownErr := backend.ReleaseClip(ctx, stream, segment.NewEpochSpan(9999, 9999).String())
 	statuses := []int{getAdminStatus(unknownErr),
 		getAdminStatus(outsideErr), getAdminStatus(otherErr), getAdminStatus(sellerErr),
 		getAdminStatus(openErr)}
@@ -124,7 +129,7 @@ func TestClipIsMadeByCueAndDeletedWithItsShowAlone(t *testing.T) {
 	}
 	endShow(stop, second.Show)
 
-	cachedPath := fmt.Sprintf("%d/0/%d.m4s", second.ID.Last.Epoch(), second.ID.Last.Index())
+	cachedPath := fmt.Sprintf("%d/0/%d.m4s", getLastSequence(second).Epoch(), getLastSequence(second).Index())
 	requireAnswer(replayToken, cachedPath, http.StatusOK)
 	repeatUntil(t, func() (bool, any) {
 		deletion, err := c.Admin.DeleteShow(ctx, stream, second.Show)
@@ -132,7 +137,7 @@ func TestClipIsMadeByCueAndDeletedWithItsShowAlone(t *testing.T) {
 		return len(deletion.UnconfirmedOrigins) == 0, deletion
 	})
 	for _, path := range []string{cachedPath, secondPath,
-		replay.ClipPrefix + second.ID.String() + "/" + replay.PlaylistName} {
+		replay.ClipPrefix + second.ID + "/" + replay.PlaylistName} {
 		requireAnswer(replayToken, path, http.StatusNotFound)
 	}
 	requireAnswer(replayToken, fmt.Sprint(replay.ShowPrefix, first.Show, "/", replay.FileName), http.StatusOK)

@@ -12,13 +12,12 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/client"
+	"github.com/vokalo-live/vokalo/client/admin"
 	"github.com/vokalo-live/vokalo/internal/auth"
-	"github.com/vokalo-live/vokalo/internal/directory/admin"
 	"github.com/vokalo-live/vokalo/internal/lab/cluster"
 	"github.com/vokalo-live/vokalo/internal/lab/scenario"
 	"github.com/vokalo-live/vokalo/internal/origin/history"
 	"github.com/vokalo-live/vokalo/internal/segment"
-	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/test/internal/harness"
 )
 
@@ -126,7 +125,7 @@ func TestDirectoryIsRestoredAfterTheLossOfItsMajority(t *testing.T) {
 	if _, err := openPublisher(t, o.Cluster, "banned", revokedToken); err == nil || !strings.Contains(err.Error(), "revoked") {
 		t.Errorf("a revoked token gives error %v, expected a refusal", err)
 	}
-	if policy, err := o.Admin.GetPolicy(t.Context()); err != nil || policy.Playback != topology.PlaybackToken {
+	if policy, err := o.Admin.GetPolicy(t.Context()); err != nil || policy.Playback != admin.PlaybackToken {
 		t.Errorf("the policy is %+v, %v, expected playback by token", policy, err)
 	}
 	if sales, err := o.Admin.ListSales(t.Context()); err != nil || len(sales) != 1 || sales[0].ExpectedViewers != 1234 {

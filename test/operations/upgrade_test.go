@@ -12,9 +12,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vokalo-live/vokalo/client/admin"
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/config"
-	"github.com/vokalo-live/vokalo/internal/directory/admin"
 	"github.com/vokalo-live/vokalo/internal/lab/cluster"
 	"github.com/vokalo-live/vokalo/internal/lab/scenario"
 	"github.com/vokalo-live/vokalo/internal/lab/synthetic"
@@ -161,7 +161,7 @@ func checkReleasedData(t *testing.T, released release) {
 	}
 	if released.hasCheckpoints {
 		o.requireDeleted("withdrawn", 1)
-		if policy, err := c.Admin.GetPolicy(ctx); err != nil || policy.Playback != topology.PlaybackToken {
+		if policy, err := c.Admin.GetPolicy(ctx); err != nil || policy.Playback != admin.PlaybackToken {
 			t.Errorf("the policy is %+v, %v, expected playback by token", policy, err)
 		}
 	}

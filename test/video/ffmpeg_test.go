@@ -13,12 +13,12 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/lab/camera"
 	"github.com/vokalo-live/vokalo/internal/media"
+	"github.com/vokalo-live/vokalo/test/internal/ffmpeg"
 	"github.com/vokalo-live/vokalo/test/internal/harness"
 )
 
@@ -56,27 +56,7 @@ func encodeFile(t *testing.T, name, arguments string) string {
 	return path
 }
 
-// findMultitrackFFmpeg returns an ffmpeg that writes Enhanced RTMP multitrack. It installs one if necessary.
-var findMultitrackFFmpeg = sync.OnceValues(func() (string, error) {
-	if path := os.Getenv("VOKALO_MULTITRACK_FFMPEG"); path != "" {
-		return path, nil
-	}
-	if probe := newFFmpeg(testPicture+"-map 0 -map 0 -t 0.1 "+encodeVideo+"-f flv", "-"); probe.Run() == nil {
-		return probe.Path, nil
-	}
-	cacheDirectory, err := os.UserCacheDir()
-	if err != nil {
-		return "", err
-	}
-	prefix := filepath.Join(cacheDirectory, "vokalo", "ffmpeg")
-	path := filepath.Join(prefix, "bin", "ffmpeg")
-	if exec.Command(path, "-version").Run() != nil {
-		if output, err := exec.Command("micromamba", "create", "-y", "-q", "-p", prefix, "-c", "conda-forge", "ffmpeg>=8").CombinedOutput(); err != nil {
-			return "", fmt.Errorf("multitrack needs ffmpeg 8 or later; set VOKALO_MULTITRACK_FFMPEG or install micromamba: %w\n%s", err, output)
-		}
-	}
-	return path, nil
-})
+var findMultitrackFFmpeg = ffmpeg.FindRecent
 
 // frame is a decoded picture or a coded audio frame.
 type frame struct {

@@ -206,6 +206,10 @@ func compareTraffic(t *testing.T, real, generated traffic, isHLS bool) {
 		count := generated.requestCounts[name]
 		switch {
 		case name == ".mp4":
+		case name == "reports": // the generator sends none, so they must stay a negligible load
+			if maxCount := 2 + real.segmentCount/10; realCount > maxCount {
+				t.Errorf("Chromium sent %d reports in %d segments, expected at most %d", realCount, real.segmentCount, maxCount)
+			}
 		case name == ".m4s" || name == "live.m3u8":
 			ratio := float64(count*real.segmentCount) / float64(realCount*generated.segmentCount)
 			if math.Abs(math.Log(ratio)) > math.Log(maxRateRatio) {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -48,19 +49,48 @@ func (c *testCluster) sumStoredDuration(t *testing.T, stream string) (duration t
 	return duration
 }
 
-// wasQueued reports whether stream has had to wait for its admission, as on a busy machine. It then starts there.
-func (c *testCluster) wasQueued(stream string) bool {
+// measureQueueTime returns how long stream has waited for its admission, as it may on a busy machine.
+func (c *testCluster) measureQueueTime(t *testing.T, stream string) time.Duration {
 	log := harness.ReadLog(c.Cluster, c.FindNode("central-1"))
-	return regexp.MustCompile(`not admitted yet.* stream=` + stream + ` `).MatchString(log)
+	findTime := func(message string) (loggedAt time.Time) {
+		match := regexp.MustCompile(`time=(\S+) .*` + message + `.* stream=` + stream + ` `).FindStringSubmatch(log)
+		if match != nil {
+			requireNoError(t, loggedAt.UnmarshalText([]byte(match[1])))
+		}
+		return loggedAt
+	}
+	openedAt, queuedAt := findTime("broadcast opened"), findTime("not admitted yet")
+	if openedAt.IsZero() {
+		t.Fatalf("the relay has not logged the opening of %s", stream)
+	}
+	if queuedAt.IsZero() || queuedAt.After(openedAt) {
+		return 0
+	}
+	return openedAt.Sub(queuedAt)
 }
 
-// checkReplayedFrames requires all published frames, or those from the admission of a stream that was queued.
+// skipQueuedFrames returns published from firstIndex on. A stream starts at its first frame, or, if it was queued, at a
+// keyframe near its admission.
+func (c *testCluster) skipQueuedFrames(t *testing.T, stream string, published []frame, firstIndex int) []frame {
+	t.Helper()
+	const keyframeInterval, firstRefusalDelay = 2 * time.Second, 2 * time.Second
+	maxSkippedTime := c.measureQueueTime(t, stream)
+	if maxSkippedTime > 0 {
+		maxSkippedTime += firstRefusalDelay + keyframeInterval
+	}
+	if firstIndex < 0 || firstIndex >= len(published) {
+		t.Fatalf("the replay starts at frame %d, expected one of the %d published", firstIndex, len(published))
+	}
+	skippedTime := published[firstIndex].presentationTime - published[0].presentationTime
+	if skippedTime > maxSkippedTime {
+		t.Fatalf("the replay lacks the first %v, expected at most %v", skippedTime, maxSkippedTime)
+	}
+	return published[firstIndex:]
+}
+
 func (c *testCluster) checkReplayedFrames(t *testing.T, stream, description string, replayed, published []frame) {
 	t.Helper()
-	if c.wasQueued(stream) {
-		published = published[max(len(published)-len(replayed), 0):]
-	}
-	checkFrames(t, description, replayed, published, false)
+	checkFrames(t, description, replayed, c.skipQueuedFrames(t, stream, published, len(published)-len(replayed)), false)
 }
 
 func (p *page) waitForSound(t *testing.T) {
@@ -121,8 +151,9 @@ func TestGStreamerPublishesBySRT(t *testing.T) {
 	replayPath := c.saveReplay(t, stream)
 	published, _ := decodeFrames(t, path, 0)
 	pictures, _ := decodeFrames(t, replayPath, 0)
-	if count := markedSeconds * markedFPS; !c.wasQueued(stream) {
-		checkFrames(t, "pictures", pictures[:min(len(pictures), count)], published[:count], true)
-	}
+	published = published[:markedSeconds*markedFPS]
+	firstIndex := slices.IndexFunc(published, func(each frame) bool { return each.hash == pictures[0].hash })
+	published = c.skipQueuedFrames(t, stream, published, firstIndex)
+	checkFrames(t, "pictures", pictures[:min(len(pictures), len(published))], published, true)
 	checkSync(t, replayPath)
 }

@@ -1,4 +1,4 @@
-// The admin API, as internal/directory/admin defines it. Rates are bytes per second.
+// The admin API, as client/admin defines it. Rates are bytes per second.
 
 /**
  * @typedef {{node_count: number, live_count: number, booting_count: number, draining_count: number, sealed_count: number,

@@ -3,6 +3,7 @@
 import { confirmEnd } from "./actions.js";
 import { ApiError, callApi } from "./api.js";
 import { createButton, createElement, createPager, createTable, formatClock, formatCount, formatQuantity, formatRate, formatSeconds, formatSI, getElement, getInput, setContent } from "./elements.js";
+import { createRegionTable } from "./experience.js";
 import { createStreamIncident } from "./incidents.js";
 
 /** @typedef {import("./api.js").Stream} Stream @typedef {import("./api.js").ClusterNode} ClusterNode */
@@ -82,8 +83,11 @@ function createLevel(name, items, className = "boxes") {
   return createElement("div", "tree-level", createElement("span", "muted", name), createElement("div", className, ...(items.length > 0 ? items : ["none"])));
 }
 
-/** @param {Stream} stream @param {import("./api.js").StreamRelay[]} relays */
-function renderStream(stream, relays) {
+/**
+ * @typedef {[Stream, import("./api.js").StreamRelay[], import("./experience.js").ExperienceSummary | undefined]} Details
+ * @param {Details} details
+ */
+function renderStream([stream, relays, experience]) {
   const origins = allNodes.filter((node) => node.tier === "origin" && node.shard === stream.shard)
     .map((node) => createBox(node.id, `hall ${node.hall}, ${node.live ? "live" : "silent"}`, node.live ? "" : "bad"));
   const holders = stream.holders.map(({ slot, node, token }) => createBox(node,
@@ -95,16 +99,30 @@ function renderStream(stream, relays) {
   setContent("stream",
     createElement("div", "toolbar", title, ...(stream.state === "ended" ? [] : [createButton("End broadcast", () => confirmEnd(stream), "needs-moderator")])),
     createIngest(stream.ingest),
+    ...(experience?.regions.length ? [createRegionTable(experience)] : []),
     createLevel("Node problems", (stream.incidents ?? []).map(createStreamIncident), "events"),
     createLevel("Events", (stream.events ?? []).map(createEvent), "events"),
     createLevel("Origins", origins), createLevel(`Holders (${holders.length})`, holders), createLevel(`Relays (${carriers.length})`, carriers));
 }
 
-/** Returns undefined for an unknown stream. @param {string} name @returns {Promise<[Stream, import("./api.js").StreamRelay[]] | undefined>} */
+/** Of the latest stream only. @type {Map<string, import("./experience.js").ExperienceSummary>} */
+let experiences = new Map();
+
+/** Nothing waits for it, since another replica answers, which may be slow. @param {string} name @param {string} path */
+function refreshStreamExperience(name, path) {
+  callApi(`${path}/experience`).then((summary) => (experiences = new Map([[name, summary]])), () => experiences.clear());
+}
+
+/** Returns undefined for an unknown stream. @param {string} name @returns {Promise<Details | undefined>} */
 async function fetchStream(name) {
   const path = `streams/${encodeURIComponent(name)}`;
   try {
-    return /^\.*$/.test(name) ? undefined : await Promise.all([callApi(path), callApi(`${path}/relays`)]);
+    if (/^\.*$/.test(name)) {
+      return undefined;
+    }
+    const [stream, relays] = await Promise.all([callApi(path), callApi(`${path}/relays`)]);
+    refreshStreamExperience(name, path);
+    return [stream, relays, experiences.get(name)];
   } catch (error) {
     if (error instanceof ApiError && error.status === 404) {
       return undefined;
@@ -127,7 +145,7 @@ export async function refreshStreams(nodes) {
   renderList(page);
   selectedName = details?.[0].name ?? "";
   if (details) {
-    renderStream(...details);
+    renderStream(details);
   } else {
     setContent("stream", createElement("p", "muted", search ? `No stream is named “${search}”.` : "No stream is open."));
   }

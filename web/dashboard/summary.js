@@ -23,21 +23,37 @@ function createSiteLinkTotal({ estimate, is_lower_bound, copies, viewers, blocke
 }
 
 const LATE_CAUSES = /** @type {const} */ (["paths", "relay", "tree", "seller"]);
-const MAX_LATE_REGION_COUNT = 3;
 
-/** @param {import("./api.js").LateViewers[]} regions */
+/** @typedef {import("./api.js").LateViewers} LateViewers */
+
+/**
+ * @param {LateViewers[]} regions
+ * @param {readonly (typeof LATE_CAUSES)[number][]} causes
+ */
+function countLate(regions, causes = LATE_CAUSES) {
+  return regions.flatMap((region) => causes.map((cause) => region[cause])).reduce((sum, count) => sum + count, 0);
+}
+
+/**
+ * Returns each cause with its count, the largest first.
+ * @param {LateViewers[]} regions
+ */
+function listLateCauses(regions) {
+  const counts = LATE_CAUSES.map((cause) => ({ cause, count: countLate(regions, [cause]) }));
+  const found = counts.filter(({ count }) => count > 0).toSorted((a, b) => b.count - a.count);
+  return found.map(({ cause, count }) => `${cause} ${formatCount(count)}`);
+}
+
+/**
+ * Names the main cause and the worst region. The tooltip has all of them.
+ * @param {LateViewers[]} regions not empty
+ */
 function createLateTotal(regions) {
-  /** @param {import("./api.js").LateViewers} region */
-  const countLate = (region) => LATE_CAUSES.reduce((sum, cause) => sum + region[cause], 0);
-  const details = regions.toSorted((a, b) => countLate(b) - countLate(a)).map((region) => {
-    const causes = LATE_CAUSES.filter((cause) => region[cause] > 0);
-    return `${region.region}: ${causes.map((cause) => `${cause} ${formatCount(region[cause])}`).join(", ")}`;
-  });
-  const omittedCount = details.length - MAX_LATE_REGION_COUNT;
-  const omitted = omittedCount > 0 ? `; ${omittedCount} more` : "";
-  const detail = details.slice(0, MAX_LATE_REGION_COUNT).join("; ") + omitted;
-  const lateCount = regions.reduce((sum, region) => sum + countLate(region), 0);
-  return createTotal("Late viewers", formatCount(lateCount), detail, "warning");
+  const sorted = regions.toSorted((a, b) => countLate([b]) - countLate([a]));
+  const detail = `${listLateCauses(regions)[0]}; most in ${sorted[0].region}`;
+  const total = createTotal("Late viewers", formatCount(countLate(regions)), detail, "warning");
+  total.title = sorted.map((region) => `${region.region}: ${listLateCauses([region]).join(", ")}`).join("\n");
+  return total;
 }
 
 /** @param {Status} status */
@@ -57,7 +73,7 @@ export function renderTotals(status) {
     delay > 0
       ? createTotal("Worst delay", formatSeconds(delay), `of ${DELAY_LIMIT_SECONDS} s after capture`, delaySeverity)
       : createTotal("Worst delay", stalledCount > 0 ? "No video" : "–", "no delivery measured", stalledCount > 0 ? "bad" : ""),
-    ...(status.late_viewers ? [createLateTotal(status.late_viewers)] : []),
+    ...(status.late_viewers?.length ? [createLateTotal(status.late_viewers)] : []),
     ...(status.site_link ? [createSiteLinkTotal(status.site_link)] : []),
   );
 }

@@ -11,6 +11,9 @@ const MAX_PROJECTED_LAG_MS = 2000;
 const MIN_MOVE_INTERVAL_MS = 4000;
 const MAX_MOVE_INTERVAL_MS = 240_000;
 const OWN_LINK_INTERVAL_MS = 30_000;
+/** On a long path, lag accumulates only once the records have arrived MIN_SURPLUS_MS faster than they play. */
+export const LONG_ROUND_TRIP_MS = 45;
+const MIN_SURPLUS_MS = 1000;
 
 /**
  * Returns a uniform delay in the upper half of baseMs × 2^failureCount, which is capped at limitMs.
@@ -55,6 +58,7 @@ export class HedgeBudget {
 /** Detects a connection that carries media more slowly than it plays. Only time within records counts. */
 export class LagMonitor {
   #lagMs = 0;
+  #surplusMs = 0;
   #nextMoveAt = 0;
   #moveCount = 0;
 
@@ -64,14 +68,20 @@ export class LagMonitor {
    * @param {number} durationMs of the record's media
    * @param {number} transferMs since its first byte
    * @param {number} receivedShare of its bytes; 1 once it is complete
+   * @param {number} [roundTripMs]
    */
-  recordProgress(now, durationMs, transferMs, receivedShare) {
+  recordProgress(now, durationMs, transferMs, receivedShare, roundTripMs = 0) {
     const lagMs = Math.max(this.#lagMs + transferMs / receivedShare - durationMs, 0);
     if (receivedShare < 1) {
       return now >= this.#nextMoveAt && transferMs >= MIN_TRANSFER_MS && lagMs > MAX_PROJECTED_LAG_MS;
     }
-    this.#lagMs = lagMs;
-    return now >= this.#nextMoveAt && lagMs > MAX_LAG_MS;
+    if (this.#surplusMs < MIN_SURPLUS_MS) {
+      this.#surplusMs += durationMs - transferMs;
+    }
+    if (roundTripMs < LONG_ROUND_TRIP_MS || this.#surplusMs >= MIN_SURPLUS_MS) {
+      this.#lagMs = lagMs;
+    }
+    return now >= this.#nextMoveAt && this.#lagMs > MAX_LAG_MS;
   }
 
   /**

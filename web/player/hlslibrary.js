@@ -81,6 +81,8 @@ export class LibraryPlayback {
   #origins = new Map();
   /** @type {Promise<number[]>} of the latest initialization segment, which hls.js may load along with its media */
   #timescales = Promise.resolve([]);
+  /** NaN unless the element has yet to seek there. */
+  #startPosition = NaN;
   #isPositioning = false;
   #hasStarted = false;
 
@@ -111,6 +113,7 @@ export class LibraryPlayback {
     hls.on(library.Events.MANIFEST_PARSED, () => this.#position(() => this.#prepareStart()));
     hls.on(library.Events.ERROR, (_, { fatal }) => fatal && this.#finish("failed"));
     hls.on(library.Events.FRAG_BUFFERED, (_, { frag, part }) => this.#handleAppend(frag, part));
+    hls.on(library.Events.BUFFER_APPENDED, () => this.#seekToStart());
     hls.on(library.Events.BUFFER_CREATED, (_, { tracks }) => {
       Object.values(tracks).forEach(({ buffer }) => this.#overlap.attachBuffer(buffer));
     });
@@ -159,6 +162,10 @@ export class LibraryPlayback {
     return this.#pacer.getLatency(Number(this.#hls.playingDate ?? NaN) / 1000);
   }
 
+  getBitrate() {
+    return this.#session.variants[this.#variant]?.bitrate ?? NaN;
+  }
+
   /** Stops every request, and keeps the buffer and the last picture. */
   stopLoading() {
     this.#controller.abort();
@@ -184,7 +191,8 @@ export class LibraryPlayback {
   }
 
   #prefersParts() {
-    const isLowered = this.#variant < this.#session.variants.length - 1;
+    // The first part shows a picture sooner than its segment, on any path.
+    const isLowered = this.#variant < this.#session.variants.length - 1 && !Number.isNaN(this.#last.number);
     return this.#context.settings.mode === "realtime" && !this.#session.isAtCdn && !isLowered;
   }
 
@@ -250,6 +258,9 @@ export class LibraryPlayback {
     stepDown.recordMedia(body.byteLength, duration);
     const loadSeconds = (performance.now() - startedAt) / 1000;
     this.#parts.recordLoad(Boolean(part), duration, loadSeconds, this.#session.roundTripMs / 1000);
+    if (!part && !this.#session.isAtCdn && stepDown.recordLoad(loadSeconds, duration)) {
+      setTimeout(() => this.#controller.signal.aborted || this.#stepDown()); // after hls.js has taken the body
+    }
     return body;
   }
 
@@ -335,7 +346,20 @@ export class LibraryPlayback {
 
   async #prepareStart() {
     const { segments } = await this.#waitForKeyframe(() => 0);
-    return findStartPosition(segments, START_DELAYS[this.#session.isAtCdn ? "cdn" : this.#context.settings.mode]);
+    const delay = START_DELAYS[this.#session.isAtCdn ? "cdn" : this.#context.settings.mode];
+    this.#startPosition = findStartPosition(segments, delay);
+    return this.#startPosition;
+  }
+
+  /** Shows the first part. hls.js would seek to it only once its whole segment is buffered. */
+  #seekToStart() {
+    const { video } = this.#context;
+    const { buffered } = video;
+    if (video.currentTime === 0 && buffered.length > 0 && buffered.end(0) > this.#startPosition) {
+      const isNearKeyframe = this.#startPosition - buffered.start(0) < PART_MARGIN_SECONDS;
+      video.currentTime = isNearKeyframe ? buffered.start(0) : this.#startPosition;
+      this.#startPosition = NaN;
+    }
   }
 
   /**

@@ -70,6 +70,8 @@ export class HlsSession {
   #playlists = [];
   #hasListed = false;
   #advancedAt = 0;
+  /** @type {Map<string, Uint8Array<ArrayBuffer>>} what came with the multivariant playlist and is unused, by URL */
+  #inlineBodies = new Map();
 
   /**
    * @param {string} text of the multivariant playlist
@@ -85,6 +87,26 @@ export class HlsSession {
     this.#order = [...pathways.keys()];
     this.#cdnSteeringUrl = this.isAtCdn ? steeringUrl : "";
     this.#nextSteeringAt = performance.now() + (this.isAtCdn ? 0 : RELAY_STEERING_INTERVAL_MS);
+  }
+
+  /** @param {Map<string, Uint8Array<ArrayBuffer>>} resources from parseInline */
+  addInlineResources(resources) {
+    let base = new URL("..", this.getPlaylistUrl(0));
+    for (const [name, body] of [...resources].slice(1)) {
+      const url = new URL(name, base);
+      this.#inlineBodies.set(url.href, body);
+      base = name.endsWith(".m3u8") ? url : base;
+    }
+  }
+
+  /**
+   * Returns the answer that came with the multivariant playlist, once, or else null.
+   * @param {string} url
+   */
+  #takeInlineAnswer(url) {
+    const body = this.#inlineBodies.get(url);
+    this.#inlineBodies.delete(url);
+    return body ? new Answer(url, url, new Response(body), new AbortController()) : null;
   }
 
   get isAtCdn() {
@@ -135,15 +157,20 @@ export class HlsSession {
    * Returns this session with its current variants and pathways, which needs no token. Rejects with a SessionError.
    * @param {string} rendition name of the highest one to list, or "" for the stream's highest
    * @param {AbortSignal} signal
+   * @param {string[]} [otherRelays] base URLs to try after the pathways. Any owned relay lists the session, which thus
+   *   stays ahead of the queue when all of its holders have failed
    */
-  async renew(rendition, signal) {
+  async renew(rendition, signal, otherRelays = []) {
     if (this.isAtCdn) {
       await this.loadPlaylist(0, "", signal);
       return this;
     }
     const ids = this.#order.filter((id) => id !== CDN_PATHWAY_ID);
     const target = `../index.m3u8?rendition=${encodeURIComponent(rendition)}`;
-    const answer = await this.#race(ids, (id) => new URL(target, this.getPlaylistUrl(0, id)).href, signal);
+    const urls = ids.map((id) => new URL(target, this.getPlaylistUrl(0, id)).href);
+    const path = urls[0].slice(getRelay(urls[0]).length);
+    const candidates = new Set([...urls, ...otherRelays.map((relay) => relay + path)]);
+    const answer = await this.#race([...candidates], (url) => url, signal);
     const session = new HlsSession(await answer.readText(SILENCE_TIMEOUT_MS), answer.url, this.#listener);
     session.#hasListed = this.#hasListed;
     return session;
@@ -156,7 +183,8 @@ export class HlsSession {
    * @param {AbortSignal} signal
    */
   async loadPlaylist(variant, directives, signal) {
-    let answer = null;
+    /** @type {Answer | Refusal | null} */
+    let answer = this.#hasListed ? null : this.#takeInlineAnswer(this.getPlaylistUrl(variant));
     if (directives !== "" && this.#steeredId === "" && !this.isAtCdn) {
       const limitMs = directives.includes("_HLS_part") ? PART_BLOCK_TIMEOUT_MS : SEGMENT_BLOCK_TIMEOUT_MS;
       const timeoutMs = Math.max(this.#advancedAt + limitMs - performance.now(), MIN_STAGGER_MS);
@@ -195,6 +223,10 @@ export class HlsSession {
    * @param {AbortSignal} signal
    */
   loadMedia(variant, key, onRead, signal) {
+    const inlined = this.#takeInlineAnswer(this.#mediaUrls.get(this.getPlaylistUrl(variant))?.get(key) ?? "");
+    if (inlined) {
+      return inlined.readAll(SILENCE_TIMEOUT_MS);
+    }
     /**
      * @param {string} id
      * @param {AbortSignal} attemptSignal

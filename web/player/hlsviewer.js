@@ -5,6 +5,7 @@ import { Answer } from "./body.js";
 import { sleep } from "./damping.js";
 import { detachSource, startPlaying } from "./element.js";
 import { Entrance } from "./entrance.js";
+import { parseInline } from "./hlsinline.js";
 import { LibraryPlayback } from "./hlslibrary.js";
 import { HlsSession, SessionError } from "./hlssession.js";
 import { UNREACHABLE } from "./race.js";
@@ -79,6 +80,11 @@ export class HlsViewer {
     return this.#playback?.getLatency() ?? (Date.now() - Number(video.getStartDate?.())) / 1000 - video.currentTime;
   }
 
+  /** Returns the bit/s of the variant being received, or NaN. */
+  getBitrate() {
+    return this.#playback?.getBitrate() ?? NaN;
+  }
+
   /**
    * Joins again with another highest rendition. If that is refused, the session continues with at most that rendition.
    * @param {string} name
@@ -137,6 +143,7 @@ export class HlsViewer {
       rendition: this.#preference,
       ticket: this.#entrance.ticket,
       steering: library ? "1" : "",
+      inline: library ? "1" : "",
       lower: library && acceptLower ? "1" : "",
       latency: library && this.#settings.mode === "realtime" ? "low" : "",
     });
@@ -160,7 +167,8 @@ export class HlsViewer {
     let isUnreachable = false;
     if (previous) {
       try {
-        return this.#adoptSession(await previous.renew(this.#preference, this.#signal), "resume");
+        const session = await previous.renew(this.#preference, this.#signal, this.#entrance.listRelays());
+        return this.#adoptSession(session, "resume");
       } catch (error) {
         const refusal = error instanceof SessionError ? error.refusal : UNREACHABLE;
         isUnreachable = refusal.code === "unavailable";
@@ -185,10 +193,12 @@ export class HlsViewer {
       return result;
     }
     try {
-      const session = new HlsSession(await result.readText(JOIN_BODY_TIMEOUT_MS), result.url, {
+      const { text, resources } = parseInline(await result.readAll(JOIN_BODY_TIMEOUT_MS));
+      const session = new HlsSession(text, result.url, {
         onMove: this.#listener.onConnect,
         onPlaylist: ({ isInterrupted }) => this.#entrance.recordPlayback(isInterrupted),
       });
+      session.addInlineResources(resources);
       return this.#adoptSession(session, session.isAtCdn ? "overflow" : "join");
     } catch {
       return UNREACHABLE;

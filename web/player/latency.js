@@ -14,6 +14,11 @@ export class LatencyEstimator {
   /** Timeouts since the last response. */
   #timeoutCount = 0;
 
+  /** 0 before the first response. */
+  get roundTripMs() {
+    return this.#roundTripMs ?? 0;
+  }
+
   /**
    * @param {number} elapsedMs from the request until the response's head
    * @param {number} roundTripCount that the request probably took
@@ -47,6 +52,6 @@ export class LatencyEstimator {
   }
 
   #getSetupMs() {
-    return (SETUP_ROUND_TRIP_COUNT + 1) * (this.#roundTripMs ?? 0);
+    return (SETUP_ROUND_TRIP_COUNT + 1) * this.roundTripMs;
   }
 }

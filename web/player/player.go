@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"path"
 
+	"github.com/vokalo-live/vokalo/internal/httpserver/routing"
 	"github.com/vokalo-live/vokalo/internal/segment"
 )
 
@@ -19,7 +20,7 @@ func FormatWatchPath(stream string) string { return "/watch/" + stream }
 func FormatBroadcastPath(stream string) string { return "/broadcast/" + stream }
 
 // AddRoutes serves both pages, and the modules under /player/ for pages of any origin.
-func AddRoutes(mux *http.ServeMux) {
+func AddRoutes(mux routing.Registrar) {
 	for name, formatPath := range map[string]func(string) string{
 		"watch.html": FormatWatchPath, "broadcast.html": FormatBroadcastPath,
 	} {

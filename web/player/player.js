@@ -9,6 +9,7 @@ import { HlsViewer } from "./hlsviewer.js";
 import { Playback } from "./playback.js";
 import { Preload } from "./preload.js";
 import { Replay } from "./replay.js";
+import { SessionStats } from "./stats.js";
 import { Viewer } from "./viewer.js";
 
 /** @import Hls from "hls.js" */
@@ -19,7 +20,8 @@ import { Viewer } from "./viewer.js";
 /** @import {ViewerListener} from "./viewer.js" */
 
 /**
- * @typedef {JoinOptions & {mode?: Mode, bufferSeconds?: number, Hls?: typeof Hls} & ReplayOptions} PlayerOptions
+ * @typedef {JoinOptions & {mode?: Mode, bufferSeconds?: number, Hls?: typeof Hls, sendsReports?: boolean}
+ *   & ReplayOptions} PlayerOptions
  * @typedef {{replay?: string, startDate?: number}} ReplayOptions
  * @typedef {Pick<ViewerListener, "onStatus" | "onConnect">} Listener
  */
@@ -52,7 +54,7 @@ export class Player extends EventTarget {
   #settings;
   /** @type {{setRendition(name: string): void} | null} */
   #viewer = null;
-  /** @type {{getLatency(): number} | null} */
+  /** @type {{getLatency(): number, getBitrate?(): number} | null} */
   #clock = null;
   /** @type {Replay | null} */
   #replay = null;
@@ -61,6 +63,8 @@ export class Player extends EventTarget {
   #isFrozen = false;
   /** @type {Preload | null} */
   #preload = null;
+  /** @type {SessionStats} */
+  #stats;
 
   /**
    * @param {HTMLVideoElement} video must not have the autoplay attribute: the player decides when to start
@@ -79,6 +83,7 @@ export class Player extends EventTarget {
     this.setMode(options.mode ?? "smooth");
     this.#preferredRendition = options.rendition ?? "";
     this.transport = options.Hls || !getMediaSourceClass() ? "hls" : "native";
+    this.#stats = this.#createStats();
     this.#startStream();
   }
 
@@ -100,6 +105,7 @@ export class Player extends EventTarget {
     this.rendition = this.cue = this.#viewer = this.#clock = this.#replay = null;
     this.renditions = [];
     this.#isFrozen = false;
+    this.#stats = this.#createStats();
     this.#startStream();
   }
 
@@ -160,6 +166,35 @@ export class Player extends EventTarget {
   /** Returns the seconds from the current frame's capture until now, or NaN. */
   getLatency() {
     return this.#clock?.getLatency() ?? NaN;
+  }
+
+  /** A random ID of the current stream's playback. */
+  get sessionId() {
+    return this.#stats.sessionId;
+  }
+
+  /** Returns what the viewer has experienced of the current stream. A number that is not known is NaN. */
+  getStats() {
+    return this.#stats.getStats();
+  }
+
+  #createStats() {
+    const getState = () => ({
+      state: this.#transportStatus.state,
+      isFrozen: this.#isFrozen,
+      rendition: this.rendition?.name ?? "",
+      bitrate: this.rendition?.bitrate ?? this.#clock?.getBitrate?.() ?? NaN,
+      delayMs: 1000 * this.getLatency(),
+    });
+    const stats = new SessionStats(this.#video, getState, this.#controller.signal);
+    stats.reportUrl = this.#formatReportUrl(this.#options.relays[0]); // the browser's own HLS player names no relay
+    return stats;
+  }
+
+  /** @param {string} relay */
+  #formatReportUrl(relay) {
+    const { stream, replay, sendsReports = true } = this.#options;
+    return sendsReports && replay === undefined ? `${relay}/v1/streams/${encodeURIComponent(stream)}/reports` : "";
   }
 
   /** Returns the date of a recording's current position, in Unix milliseconds, or NaN. */
@@ -253,6 +288,7 @@ export class Player extends EventTarget {
         if (cause !== "join" && relay !== this.relay) {
           getDiscovery(options.relays).connectedRelay = ""; // it may have failed, and a resume port admits nobody
         }
+        this.#stats.reportUrl = cause === "overflow" ? "" : this.#formatReportUrl(relay);
         this.#emitEvent("connect", { relay: (this.relay = relay), cause });
       },
     };

@@ -57,7 +57,7 @@ export class RenditionChoice {
     return this.#stepDown.recordRead(size, waitSeconds, this.renditions[this.index]?.bitrate ?? 0) && this.index > 0;
   }
 
-  /** The relay has skipped segments because the viewer read too slowly. */
+  /** The viewer has read so slowly that it lags, or that the relay has skipped segments. */
   recordSkip() {
     if (this.index > 0) {
       this.#stepDown.lowerCeiling(Infinity);

@@ -8,6 +8,8 @@ const START_HOLD_SECONDS = 4;
 const MAX_DEFICIT_SECONDS = 0.4;
 /** One long wait may be a brief loss of signal, so it counts for no more than this. */
 const MAX_WAIT_SECONDS = 0.2;
+/** One long load may be a failover, so it counts for no more than this. */
+const MAX_LOAD_EXCESS_SECONDS = 0.3;
 /** The deficit that each second of media forgives, since small parts arrive in one read and measure nothing. */
 const DEFICIT_DECAY = 0.05;
 const USABLE_SHARE = 0.8;
@@ -30,6 +32,8 @@ export class StepDownPolicy {
   #media = { size: 0, duration: 0 };
   /** Sums over the reads since the deficit was 0. */
   #shortage = { deficit: 0, size: 0, seconds: 0 };
+  /** By how much the requests for recent segments have taken longer than those play. */
+  #drift = 0;
   /** Sums over the reads since the ceiling last changed or was considered. */
   #reads = { size: 0, seconds: 0 };
 
@@ -96,6 +100,7 @@ export class StepDownPolicy {
       this.#holdSeconds = Math.min(2 * this.#holdSeconds, MAX_HOLD_SECONDS);
     }
     this.#maxBitrate = Math.min(maxBitrate, this.#declaredBitrate - 1);
+    this.#drift = 0;
     this.#startHold();
   }
 
@@ -117,6 +122,23 @@ export class StepDownPolicy {
       this.#maxBitrate = Math.max(this.#maxBitrate, Number.isNaN(usableBitrate) ? Infinity : usableBitrate);
       this.#startHold();
     }
+  }
+
+  /**
+   * Notes a whole segment's request, and returns whether the player is falling behind. Reads alone miss the waits for a
+   * first TLS record and for slow start.
+   * @param {number} loadSeconds until its last byte
+   * @param {number} duration in seconds
+   */
+  recordLoad(loadSeconds, duration) {
+    const playlistSeconds = this.#requestShare / REQUEST_ROUND_TRIP_COUNT;
+    const excessSeconds = Math.min(playlistSeconds + loadSeconds - duration, MAX_LOAD_EXCESS_SECONDS);
+    this.#drift = Math.max(this.#drift + excessSeconds, 0);
+    const isSlow = this.#drift > MAX_DEFICIT_SECONDS && this.#declaredBitrate > 0;
+    if (isSlow) {
+      this.lowerCeiling(Infinity);
+    }
+    return isSlow;
   }
 
   /**

@@ -3,7 +3,7 @@
 import { Answer } from "./body.js";
 import { CdnReader } from "./cdn.js";
 import { Cursor } from "./cursor.js";
-import { drawBackoff, HedgeBudget, LagMonitor, sleep } from "./damping.js";
+import { drawBackoff, HedgeBudget, LagMonitor, LONG_ROUND_TRIP_MS, sleep } from "./damping.js";
 import { Entrance } from "./entrance.js";
 import { LatencyEstimator, SETUP_ROUND_TRIP_COUNT } from "./latency.js";
 import { raceCandidates, sendRequest, UNREACHABLE } from "./race.js";
@@ -429,7 +429,12 @@ export class Viewer {
     const now = performance.now();
     const fallbacks = this.#session?.fallbacks ?? [];
     const receivedShare = record.type === "progress" ? record.receivedShare : 1;
-    const isLate = this.#lag.recordProgress(now, 1000 * record.duration, 1000 * record.transferTime, receivedShare);
+    const [durationMs, transferMs] = [1000 * record.duration, 1000 * record.transferTime];
+    const isLate = this.#lag.recordProgress(now, durationMs, transferMs, receivedShare, this.#latency.roundTripMs);
+    if (isLate && receivedShare === 1 && this.#latency.roundTripMs >= LONG_ROUND_TRIP_MS && this.#choice.index > 0) {
+      this.#choice.recordSkip(); // on a long path, a lower rendition is likelier to help than another relay
+      return source;
+    }
     if (!isLate || fallbacks.length === 0) {
       return source;
     }

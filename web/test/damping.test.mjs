@@ -37,3 +37,14 @@ test("a viewer that keeps up stays, and one with a slow link rarely moves", () =
   }
   assert.ok(moves.length >= 2 && moves.length <= 9 && moves[1] - moves[0] >= 30_000, `moves at ${moves}`);
 });
+
+test("a distant viewer moves only if it has kept up, or is far too slow", () => {
+  const monitor = new LagMonitor();
+  /** @param {number} transferMs of each of 20 segments */
+  const isMoveDue = (transferMs) =>
+    Array.from({ length: 20 }, () => monitor.recordProgress(0, 1000, transferMs, 1, 180)).includes(true);
+  assert.equal(isMoveDue(1400), false);
+  assert.equal(monitor.recordProgress(0, 1000, 1000, 0.1, 180), true);
+  assert.equal(isMoveDue(200), false);
+  assert.equal(isMoveDue(1400), true);
+});

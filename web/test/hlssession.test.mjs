@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
+import { parseInline } from "../player/hlsinline.js";
 import { HlsSession } from "../player/hlssession.js";
 import { findStartPosition, parseMediaPlaylist } from "../player/m3u8.js";
 
@@ -53,6 +54,26 @@ for (const [name, isFrozen, expectedMoves] of [
     assert.deepEqual([moves, second.text], [expectedMoves, first.text]);
   });
 }
+
+test("what comes with the multivariant playlist is not requested, until it is needed again", async (t) => {
+  const { session, requests } = createSession(t, ["a"], () => new Response(formatPlaylist("a", 9)));
+  const bodies = { "index.m3u8": "#EXTM3U", "0/live.m3u8": formatPlaylist("a", 8), "init.mp4": "", "a7.m4s": "7\n" };
+  const encoded = Object.entries(bodies).map(([name, body]) => `${body.length} ${name}\n${body}`);
+  const { text, resources } = parseInline(new TextEncoder().encode(encoded.join("")));
+  session.addInlineResources(resources);
+  const { segments } = await session.loadPlaylist(0, "", signal);
+  await session.loadMedia(0, segments[0].initKey, () => {}, signal);
+  const body = await session.loadMedia(0, "7.m4s", () => {}, signal);
+  assert.deepEqual([text, new TextDecoder().decode(body), requests], ["#EXTM3U", "7\n", []]);
+  await session.loadPlaylist(0, "", signal);
+  assert.deepEqual(requests, ["a live.m3u8"]);
+});
+
+test("a truncated or malformed inline answer is refused", () => {
+  for (const text of ["9 index.m3u8\nshort", "1 index.m3u8", "x index.m3u8\n", "0 a\n1"]) {
+    assert.throws(() => parseInline(new TextEncoder().encode(text)), /no valid size/);
+  }
+});
 
 test("a failure of the CDN sends nobody to a relay's pathway", async (t) => {
   const { session, requests } = createSession(t, ["cdn", "relay"], () => new Response("", { status: 502 }));

@@ -14,11 +14,14 @@ const KEYFRAME_SEGMENT = "#EXTINF:1,\nk.m4s\n";
 const DEPENDENT_SEGMENT = "#D\n#EXTINF:1,\nd.m4s\n";
 
 /** Runs a viewer with stand-ins for hls.js, the element and a relay. The test changes and reads the result's fields. */
-function startViewer(t, playlist) {
+function startViewer(t, playlist, relays = ["https://a.test"]) {
   const video = Object.assign(new EventTarget(), { currentTime: 0, paused: false, readyState: 0 });
   const fixture = { video, playlist, isTokenValid: true, requests: [], states: [], startPositions: [], error: null };
   t.mock.method(globalThis, "fetch", async (url) => {
     fixture.requests.push(url.replace(SESSION_URL, ""));
+    if (fixture.isHolderDown && url.startsWith("https://a.test")) {
+      throw new TypeError("connection refused");
+    }
     if (url.includes("live.m3u8")) {
       return fixture.playlist
         ? new Response(`#EXTM3U\n${fixture.playlist}`)
@@ -29,11 +32,12 @@ function startViewer(t, playlist) {
       : Response.json({ code: "unauthorized" }, { status: 401 });
   });
   class Library {
-    static Events = { MANIFEST_PARSED: "parsed" };
+    static Events = { MANIFEST_PARSED: "parsed", ERROR: "error" };
     levels = [{}];
     #listeners = new Map();
     constructor({ loader: Loader }) {
       const request = { url: "https://session.invalid/0/live.m3u8" };
+      fixture.failPlayback = () => this.#listeners.get("error")("error", { fatal: true });
       fixture.loadPlaylist = () => new Promise((onSuccess) => new Loader().load(request, {}, { onSuccess }));
     }
     on = (event, listener) => this.#listeners.set(event, listener);
@@ -45,7 +49,7 @@ function startViewer(t, playlist) {
   }
   const controller = new AbortController();
   t.after(() => controller.abort());
-  const options = { relays: ["https://a.test"], stream: "shop", token: "token", Hls: Library };
+  const options = { relays, stream: "shop", token: "token", Hls: Library };
   const listener = { onStatus: ({ state }) => fixture.states.push(state), onConnect() {} };
   const cues = new CueSchedule(false);
   fixture.viewer = new HlsViewer(video, options, { mode: "smooth" }, cues, listener, controller.signal);
@@ -118,4 +122,14 @@ test("a session whose token has expired outlasts relays without a playlist", asy
   await fixture.waitUntil(() => countJoins() === 2);
   fixture.playlist = KEYFRAME_SEGMENT;
   await fixture.waitUntil(() => fixture.startPositions.length === 1);
+});
+
+test("a session whose holders have all failed is renewed at an entry relay, without a join", async (t) => {
+  const fixture = startViewer(t, KEYFRAME_SEGMENT.repeat(4), ["https://a.test", "https://b.test"]);
+  await fixture.waitUntil(() => fixture.startPositions.length > 0);
+  Object.assign(fixture, { isHolderDown: true, requests: [] });
+  fixture.failPlayback();
+  const findRequest = () => fixture.requests.find((url) => url.startsWith("https://b.test") && url.includes(".m3u8"));
+  await fixture.waitUntil(findRequest);
+  assert.equal(findRequest(), "https://b.test/v1/streams/shop/hls/session/index.m3u8?rendition=");
 });

@@ -14,7 +14,8 @@ func TestConstantsEqualThoseOfTheBrowserPlayer(t *testing.T) {
 			"START_HOLD_SECONDS":       startHoldSeconds,
 			"REQUEST_ROUND_TRIP_COUNT": requestRoundTripCount, "MAX_REQUEST_SHARE": maxRequestShare,
 			"MAX_DEFICIT_SECONDS": MaxDeficitSeconds, "MAX_WAIT_SECONDS": maxWaitSeconds,
-			"DEFICIT_DECAY": deficitDecay, "USABLE_SHARE": usableRateShare,
+			"MAX_LOAD_EXCESS_SECONDS": maxLoadExcessSeconds,
+			"DEFICIT_DECAY":           deficitDecay, "USABLE_SHARE": usableRateShare,
 			"BITRATE_WINDOW_SECONDS": bitrateWindowSeconds, "DECLARED_WEIGHT_SECONDS": declaredWeightSeconds,
 		},
 		"hlslibrary.js": {"MAX_PART_DEFICIT_SECONDS": MaxPartDeficitSeconds},
@@ -98,6 +99,27 @@ func TestStartLimitHoldsUntilThePathIsMeasured(t *testing.T) {
 		}
 		if index := playSegments(policy, 1, 2e6); index != expected {
 			t.Errorf("at a round trip of %g s, chose %d, expected %d", roundTrip, index, expected)
+		}
+	}
+}
+
+func TestLoadsThatDriftBehindStepDown(t *testing.T) {
+	for name, test := range map[string]struct {
+		loadTimes []float64
+		expected  int
+	}{
+		"in time":       {[]float64{0.8, 0.8, 0.8, 0.8, 0.8}, 2},
+		"one failover":  {[]float64{0.5, 3, 0.5, 0.5, 3}, 2},
+		"slightly slow": {[]float64{0.9, 0.9, 0.9, 0.9, 0.9}, 1},
+	} {
+		policy := NewStepDownPolicy()
+		policy.SetRoundTrip(0.19)
+		playSegments(policy, 1, 20e6)
+		for _, loadTime := range test.loadTimes {
+			policy.RecordLoad(loadTime, 1)
+		}
+		if index := policy.ChooseIndex(bitrates); index != test.expected {
+			t.Errorf("%s: chose %d, expected %d", name, index, test.expected)
 		}
 	}
 }

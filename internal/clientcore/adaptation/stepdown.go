@@ -16,6 +16,8 @@ const (
 	MaxPartDeficitSeconds = 0.21
 	// maxWaitSeconds bounds the weight of one wait, which may be a brief loss of signal.
 	maxWaitSeconds = 0.2
+	// maxLoadExcessSeconds bounds the weight of one load, which a failover may have delayed.
+	maxLoadExcessSeconds = 0.3
 	// deficitDecay is the deficit that each second of media removes.
 	deficitDecay = 0.05
 	// usableRateShare of the measured rate may be requested.
@@ -44,6 +46,8 @@ type StepDownPolicy struct {
 	// media holds decaying sums over recent media.
 	media   transfer
 	deficit float64
+	// drift is by how much the requests for recent segments have taken longer than those play.
+	drift float64
 	// shortage sums the reads since deficit was 0, and reads those since the hold began.
 	shortage, reads transfer
 }
@@ -95,7 +99,7 @@ func (p *StepDownPolicy) LowerCeiling(maxBitrate float64) {
 	if p.declaredBitrate <= p.maxBitrate {
 		p.holdSeconds = min(2*p.holdSeconds, maxHoldSeconds)
 	}
-	p.maxBitrate = min(maxBitrate, p.declaredBitrate-1)
+	p.maxBitrate, p.drift = min(maxBitrate, p.declaredBitrate-1), 0
 	p.startHold()
 }
 
@@ -116,6 +120,17 @@ func (p *StepDownPolicy) RecordMedia(size int, durationSeconds float64) {
 		p.maxBitrate = max(p.maxBitrate, p.getUsableBitrate(p.reads))
 	}
 	p.startHold()
+}
+
+// RecordLoad notes the time from the request of a whole segment to its last byte, and reports whether the player is
+// falling behind. Reads alone miss the waits for a first TLS record and for slow start.
+func (p *StepDownPolicy) RecordLoad(loadSeconds, durationSeconds float64) (isSlow bool) {
+	playlistSeconds := p.requestShare / requestRoundTripCount
+	p.drift = max(p.drift+min(playlistSeconds+loadSeconds-durationSeconds, maxLoadExcessSeconds), 0)
+	if isSlow = p.drift > MaxDeficitSeconds && p.declaredBitrate > 0; isSlow {
+		p.LowerCeiling(math.Inf(1))
+	}
+	return isSlow
 }
 
 // SetRoundTrip is for a player that requests each segment, of about a second.

@@ -135,6 +135,28 @@ func TestViewerWithASlowLinkRarelyMoves(t *testing.T) {
 	}
 }
 
+func TestDistantViewerMovesOnlyIfItHasKeptUpOrIsFarTooSlow(t *testing.T) {
+	for _, test := range []struct {
+		fastDuration, transferTime time.Duration
+		isMoveExpected             bool
+	}{
+		{0, 1400 * time.Millisecond, false},
+		{3 * time.Second, 1400 * time.Millisecond, true},
+		{0, 10 * time.Second, true},
+	} {
+		h := newHarness(t, Config{Entries: []string{"http://a"}})
+		h.connectAfter("http://a", 2*longRoundTrip)
+		h.advanceBy(4 * longRoundTrip)
+		h.accept("http://a", "http://f")
+		refuse := func(attempt *Connection) { h.refuse(attempt, queued) }
+		deliverStream(h, test.fastDuration, func(string) time.Duration { return 0 }, refuse)
+		moves := deliverStream(h, time.Minute, func(string) time.Duration { return test.transferTime }, refuse)
+		if hasMoved := len(moves) > 0; hasMoved != test.isMoveExpected {
+			t.Errorf("with %+v the viewer moved at %v", test, moves)
+		}
+	}
+}
+
 func TestViewerStaysIfItKeepsUpOrTheBroadcasterIsLate(t *testing.T) {
 	h := startPlaying(t)
 	// One segment in four takes 1.8 s.

@@ -21,6 +21,11 @@ const (
 	maxMoveInterval = 4 * time.Minute
 	// ownLinkInterval is the least interval after a move that was accepted. Lag at two relays points to the viewer's own link.
 	ownLinkInterval = 30 * time.Second
+
+	// From longRoundTrip on, the viewer's own link is the likelier cause of lag. It then accumulates only once the
+	// session's records have arrived minSurplus faster than they play.
+	longRoundTrip = 45 * time.Millisecond
+	minSurplus    = time.Second
 )
 
 // lagMonitor detects a connection that carries media more slowly than it plays, although bytes keep arriving. It
@@ -30,6 +35,8 @@ type lagMonitor struct {
 	lag time.Duration
 	// transferTime is that of the record being read, so far.
 	transferTime time.Duration
+	// surplus is by how much the duration of the session's records has exceeded their transfer. It stops at minSurplus.
+	surplus time.Duration
 
 	nextMoveAt time.Duration
 	// moveCount counts moves since the last time without one for maxMoveInterval after nextMoveAt.
@@ -47,13 +54,24 @@ func (l *lagMonitor) addTransferTime(interval time.Duration) {
 
 // recordPiece notes that receivedSize of size bytes of a record that lasts duration have arrived, and reports
 // whether the viewer is falling behind.
-func (l *lagMonitor) recordPiece(duration time.Duration, receivedSize, size int) (isLate bool) {
+func (l *lagMonitor) recordPiece(duration, roundTrip time.Duration, receivedSize, size int) (isLate bool) {
 	if receivedSize == size {
-		l.lag, l.transferTime = max(l.lag+l.transferTime-duration, 0), 0
+		if l.surplus < minSurplus {
+			l.surplus += duration - l.transferTime
+		}
+		if roundTrip < longRoundTrip || l.surplus >= minSurplus {
+			l.lag = max(l.lag+l.transferTime-duration, 0)
+		}
+		l.transferTime = 0
 		return l.lag > maxLag
 	}
 	projected := float64(l.transferTime) * float64(size) / float64(max(receivedSize, 1))
 	return l.transferTime >= minTransferTime && projected > float64(maxProjectedLag+duration-l.lag)
+}
+
+// isPathFull reports whether a long path has so far carried the session more slowly than it plays.
+func (l *lagMonitor) isPathFull(roundTrip time.Duration) bool {
+	return roundTrip >= longRoundTrip && l.surplus < 0
 }
 
 func (l *lagMonitor) isMoveDue(now time.Duration) bool { return now >= l.nextMoveAt }

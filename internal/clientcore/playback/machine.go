@@ -137,6 +137,10 @@ func (m *Machine) getTimeout() time.Duration {
 	case m.isInHandoff():
 		totalTime := max(maxHandoffTime, 2*m.latency.GetSetupTime(&m.race.Attempts[0].Attempt)) // allows one redirect
 		timeout = min(m.race.GetTimeout(&m.latency, HandoffTimeout), m.handoffAt+totalTime)
+	case m.active != nil && m.lag.isPathFull(m.latency.GetRoundTrip()):
+		// A retransmission waits in the path's queue.
+		timeout = m.lastByteAt + max(wire.SilenceTimeout, m.latency.GetRoundTrip()+timing.RetransmissionDelay)
+		timeout = max(timeout, m.declinedAt+minReadTime)
 	case m.active != nil && m.active.parser.isInBody:
 		// In slow start, a record pauses for a round trip.
 		timeout = m.lastByteAt + max(wire.RecordSilenceTimeout, m.latency.GetRoundTrip()+timing.RetransmissionDelay)

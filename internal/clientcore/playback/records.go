@@ -135,8 +135,13 @@ func (m *Machine) startHandoff(now time.Duration, handoff wire.Handoff) {
 }
 
 // checkLag accounts for a piece of media that lasts duration, and hands the viewer off to a fallback if it is falling behind.
+// On a long path, it first tries a lower rendition.
 func (m *Machine) checkLag(now, duration time.Duration, next piece, size int) {
-	isLate := m.lag.recordPiece(duration, next.offset+len(next.data), size)
+	roundTrip := m.latency.GetRoundTrip()
+	isLate := m.lag.recordPiece(duration, roundTrip, next.offset+len(next.data), size)
+	if isLate && next.isComplete && roundTrip >= longRoundTrip {
+		m.chooser.stepDown(now)
+	}
 	if isLate && !m.chooser.isSlow() && len(m.fallbacks) > 0 && m.lag.isMoveDue(now) {
 		index := m.lag.recordMove(now, &m.random)
 		m.startHandoff(now, wire.Handoff{URL: m.fallbacks[index%len(m.fallbacks)], Reason: wire.HandoffOverload})

@@ -63,7 +63,14 @@ func (c *renditionChooser) recordPiece(now time.Duration, p *parser, next piece)
 }
 
 func (c *renditionChooser) recordGap(now time.Duration, gap segment.Gap) {
-	if c != nil && gap.Reason == segment.GapSlowConsumer && c.index > 0 {
+	if gap.Reason == segment.GapSlowConsumer {
+		c.stepDown(now)
+	}
+}
+
+// stepDown excludes the current rendition, unless that is the lowest.
+func (c *renditionChooser) stepDown(now time.Duration) {
+	if c != nil && c.index > 0 {
 		c.policy.LowerCeiling(math.Inf(1))
 		c.slowSince = min(c.slowSince, now)
 	}

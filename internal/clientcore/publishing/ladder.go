@@ -130,6 +130,7 @@ func (s *Show) RequestLadder(request LadderRequest) error {
 	}
 	relays := current.listKnownRelays()
 	next := s.newEpoch(sent, terms, relays[0])
+	next.config.Request.Broadcast.Omitted = request.Renditions[len(sent):]
 	next.ladder, next.inheritedRelays = request.Renditions, relays
 	if hasLaterEpoch {
 		next.shareGrant(current.Machine)

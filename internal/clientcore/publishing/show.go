@@ -194,6 +194,7 @@ func (s *Show) applyTransitions(now time.Duration) {
 		ladder := s.config.Request.Broadcast
 		terms := wire.LadderTerms{FullBitrate: ladder.SumBitrates(), Continues: s.config.Request.Ladder.Continues}
 		s.current = s.newEpoch(ladder.Renditions[:1], terms, current.refusingRelay)
+		s.current.config.Request.Broadcast.Omitted = ladder.Renditions[1:]
 	}
 	s.reviewNextEpoch()
 }

@@ -126,6 +126,7 @@ func (s *Show) chooseFirstLadder(now time.Duration, attempt *Connection) {
 	s.uplink.maxRenditionCount = 1
 	request, whole := &first.config.Request, &s.config.Request.Broadcast
 	request.Broadcast.Renditions = s.limitToUplink(whole.Renditions)
+	request.Broadcast.Omitted = whole.Renditions[len(request.Broadcast.Renditions):]
 	request.Ladder.AcceptLower, request.Ladder.FullBitrate = false, whole.SumBitrates()
 }
 

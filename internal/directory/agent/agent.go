@@ -29,18 +29,18 @@ const requestTimeout = 15 * time.Second
 type Agent struct {
 	*Session // only Run may call the methods that are not safe for concurrent use
 
-	listen     string // config.Node.Listen
-	client     *leaderClient
-	cache      viewCache
-	cachedView *topology.View // as of New; may be nil
-	changes    signal
-	wake       chan struct{}
+	listen       string // config.Node.Listen
+	client       *leaderClient
+	cache        viewCache
+	cachedView   *topology.View // as of New; may be nil
+	changes      signal
+	wake         chan struct{}
+	packsStreams bool // as of the latest reply; owned by Run
 	// isSealed is set by the relay's report, and isSealSaved once the cache has that seal.
 	isSealed, isSealSaved atomic.Bool
 
-	keys            *auth.Keys // follow the directory's revocations and ticket keys
-	ticketKeys      *ticketKeyCache
-	tokenCheckSlots chan struct{}
+	keys       *auth.Keys // follow the directory's revocations and ticket keys
+	ticketKeys *ticketKeyCache
 }
 
 // New returns the agent of the node that settings describes, in the role of keys. GetView returns the view cached in
@@ -56,7 +56,6 @@ func New(settings config.Node, keys *auth.Keys, logger *slog.Logger) (*Agent, er
 		client: newLeaderClient(keys, settings.Replicas, logger),
 		cache:  newViewCache(settings.DataDirectory), wake: make(chan struct{}, 1),
 		listen: settings.Listen, keys: keys, ticketKeys: newTicketKeyCache(settings.DataDirectory),
-		tokenCheckSlots: make(chan struct{}, maxConcurrentTokenChecks),
 	}
 	if err := agent.ticketKeys.loadInto(keys); err != nil && !errors.Is(err, os.ErrNotExist) {
 		logger.Warn("ignoring the cached ticket key", "error", err)
@@ -101,7 +100,7 @@ func (a *Agent) RequestGrant(ctx context.Context, request protocol.OpenRequest) 
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	var reply protocol.OpenReply
-	err := a.client.callLeader(ctx, protocol.PathOpen, request, &reply)
+	err := a.client.sellerCalls.callLeader(ctx, protocol.PathOpen, request, &reply)
 	if refusal, ok := errors.AsType[*RefusalError](err); ok && refusal.StatusCode == http.StatusGone {
 		return "", topology.ErrRevoked
 	}
@@ -113,7 +112,7 @@ func (a *Agent) RenewGrant(ctx context.Context, grant string) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	var reply protocol.OpenReply
-	err := a.client.callLeader(ctx, protocol.PathRenew, protocol.RenewRequest{Grant: grant}, &reply)
+	err := a.client.sellerCalls.callLeader(ctx, protocol.PathRenew, protocol.RenewRequest{Grant: grant}, &reply)
 	return reply.Grant, err
 }
 
@@ -130,7 +129,7 @@ func (a *Agent) RequestDrain(ctx context.Context) error {
 	}
 	defer a.ReportNow()
 	request := protocol.DrainRequest{NodeID: a.description.ID, Incarnation: a.incarnation.Load()}
-	return a.client.callLeader(ctx, protocol.PathDrain, request, &struct{}{})
+	return a.client.drainCalls.callLeader(ctx, protocol.PathDrain, request, &struct{}{})
 }
 
 // Run sends heartbeats until ctx ends, and then returns nil. It returns an error only if the directory refuses the
@@ -164,8 +163,15 @@ func (a *Agent) Run(ctx context.Context, reporter topology.Reporter) error {
 	for ctx.Err() == nil {
 		// A round's attempts are cancelled when it ends.
 		roundContext, cancelRound := context.WithCancel(ctx)
+		var heartbeat *protocol.Heartbeat
+		var encodeOnce func() ([]byte, error)
 		err := a.runRound(ctx, reportWithPause, results, func(attempt Attempt) {
-			workers.Go(func() { a.client.sendHeartbeat(roundContext, attempt, results) })
+			if attempt.Heartbeat != heartbeat {
+				heartbeat = attempt.Heartbeat
+				encodeOnce = newHeartbeatEncoder(heartbeat, a.packsStreams)
+			}
+			encode := encodeOnce
+			workers.Go(func() { a.client.sendHeartbeat(roundContext, attempt, encode, results) })
 		})
 		cancelRound()
 		if err != nil {
@@ -173,6 +179,16 @@ func (a *Agent) Run(ctx context.Context, reporter topology.Reporter) error {
 		}
 	}
 	return nil
+}
+
+// newHeartbeatEncoder returns a function that encodes heartbeat once for all attempts of its round.
+func newHeartbeatEncoder(heartbeat *protocol.Heartbeat, packsStreams bool) func() ([]byte, error) {
+	return sync.OnceValues(func() ([]byte, error) {
+		if packsStreams {
+			return protocol.EncodeBody(heartbeat.Pack())
+		}
+		return protocol.EncodeBody(heartbeat)
+	})
 }
 
 // runRound waits until a heartbeat is due, and returns once the leader has answered it or its time is over.
@@ -189,6 +205,7 @@ func (a *Agent) runRound(ctx context.Context, reporter topology.Reporter, result
 			a.RequestReport()
 		case result := <-results:
 			if result.err == nil { // first, so that an activated relay never lacks them
+				a.packsStreams = result.reply.AcceptsPackedStreams
 				a.applyTicketKeys(result.reply.TicketKeys)
 				a.renewCertificate(result.reply.Certificates)
 				a.keys.ApplySignedTrust(result.reply.SignedTrust)

@@ -3,6 +3,7 @@ package agent
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -14,9 +15,6 @@ import (
 	"github.com/vokalo-live/vokalo/internal/directory/protocol"
 )
 
-// maxConcurrentCalls stays below the server's HTTP/2 stream limit, so that heartbeats never wait for a stream.
-const maxConcurrentCalls = 512
-
 // leaderClient sends requests to the leader. Only heartbeats search for it; other calls wait for their result, so the
 // search traffic does not grow with the number of waiting broadcasters.
 type leaderClient struct {
@@ -24,8 +22,9 @@ type leaderClient struct {
 	dialer     protocol.Dialer
 	replicas   []string
 	logger     *slog.Logger
-	callSlots  chan struct{}
 	answered   signal // after each successful heartbeat
+	// A drain has a queue of its own, so that it waits for no seller.
+	sellerCalls, drainCalls callQueue
 
 	mutex       sync.Mutex
 	leaderIndex int
@@ -35,7 +34,9 @@ type leaderClient struct {
 }
 
 func newLeaderClient(keys *auth.Keys, replicas []string, logger *slog.Logger) *leaderClient {
-	client := &leaderClient{replicas: replicas, logger: logger, callSlots: make(chan struct{}, maxConcurrentCalls)}
+	client := &leaderClient{replicas: replicas, logger: logger}
+	client.sellerCalls = callQueue{sendBatch: client.sendBatch, answered: &client.answered}
+	client.drainCalls = callQueue{sendBatch: client.sendSingly, answered: &client.answered}
 	client.httpClient = client.dialer.NewHTTPClient(keys)
 	client.leaderContext, client.cancelLeader = context.WithCancel(context.Background())
 	return client
@@ -66,12 +67,15 @@ type attemptResult struct {
 	err     error
 }
 
-func (c *leaderClient) sendHeartbeat(ctx context.Context, attempt Attempt, results chan<- attemptResult) {
+// sendHeartbeat sends the result of encode, which is attempt.Heartbeat.
+func (c *leaderClient) sendHeartbeat(
+	ctx context.Context, attempt Attempt, encode func() ([]byte, error), results chan<- attemptResult,
+) {
 	result := attemptResult{attempt: attempt}
-	body, err := protocol.EncodeBody(attempt.Heartbeat)
+	encoded, err := encode()
 	result.err = err
 	if err == nil {
-		result.err = c.postBody(ctx, attempt.ReplicaIndex, protocol.PathHeartbeat, body, &result.reply)
+		result.err = c.postBody(ctx, attempt.ReplicaIndex, protocol.PathHeartbeat, encoded, &result.reply)
 	}
 	select {
 	case results <- result:
@@ -79,35 +83,47 @@ func (c *leaderClient) sendHeartbeat(ctx context.Context, attempt Attempt, resul
 	}
 }
 
-// callLeader repeats a request after each successful heartbeat, until it is answered or ctx ends.
-func (c *leaderClient) callLeader(ctx context.Context, path string, request, reply any) error {
+// sendBatch is callQueue.sendBatch.
+func (c *leaderClient) sendBatch(calls []protocol.Call) ([]callOutcome, error) {
+	var reply protocol.BatchReply
+	err := c.postToLeader(protocol.PathBatch, protocol.Batch{Calls: calls}, &reply)
+	if refusal, ok := errors.AsType[*RefusalError](err); ok && refusal.StatusCode == http.StatusNotFound {
+		return c.sendSingly(calls) // the leader runs release 0001eadc
+	} else if err != nil {
+		return nil, err
+	} else if len(reply.Results) != len(calls) {
+		return nil, fmt.Errorf("the leader answered %d of %d calls", len(reply.Results), len(calls))
+	}
+	outcomes := make([]callOutcome, len(calls))
+	for index, result := range reply.Results {
+		if outcomes[index].body = result.Body; result.Status != http.StatusOK {
+			outcomes[index].err = convertFailure(result.Status, result.Message, "the leader")
+		}
+	}
+	return outcomes, nil
+}
+
+// sendSingly is callQueue.sendBatch with a request for each of calls.
+func (c *leaderClient) sendSingly(calls []protocol.Call) ([]callOutcome, error) {
+	outcomes := make([]callOutcome, len(calls))
+	var requests sync.WaitGroup
+	for index, call := range calls {
+		requests.Go(func() { outcomes[index].err = c.postToLeader(call.Path, call.Body, &outcomes[index].body) })
+	}
+	requests.Wait()
+	return outcomes, nil
+}
+
+// postToLeader ends early if a heartbeat finds another leader.
+func (c *leaderClient) postToLeader(path string, request, reply any) error {
 	body, err := protocol.EncodeBody(request)
 	if err != nil {
 		return err
 	}
-	select {
-	case c.callSlots <- struct{}{}:
-		defer func() { <-c.callSlots }()
-	case <-ctx.Done():
-		return fmt.Errorf("%d directory requests are already waiting: %w", maxConcurrentCalls, ctx.Err())
-	}
-	for {
-		answered := c.answered.getChannel()
-		index, leaderContext := c.getLeader()
-		attemptContext, cancel := context.WithCancel(ctx)
-		stop := context.AfterFunc(leaderContext, cancel)
-		err := c.postBody(attemptContext, index, path, body, reply)
-		stop()
-		cancel()
-		if IsFinal(err) {
-			return err
-		}
-		select {
-		case <-answered:
-		case <-ctx.Done():
-			return fmt.Errorf("the directory is unavailable: %w; last attempt: %v", ctx.Err(), err)
-		}
-	}
+	index, leaderContext := c.getLeader()
+	ctx, cancel := context.WithTimeout(leaderContext, batchTimeout)
+	defer cancel()
+	return c.postBody(ctx, index, path, body, reply)
 }
 
 func (c *leaderClient) postBody(ctx context.Context, index int, path string, body []byte, reply any) error {
@@ -129,9 +145,12 @@ func (c *leaderClient) postBody(ctx context.Context, index int, path string, bod
 		c.dialer.SetAlternative(c.replicas[leaderIndex], leaderAddress)
 	}
 	text, _ := io.ReadAll(io.LimitReader(response.Body, 1024)) // the status code suffices if this fails
-	message := strings.TrimSpace(string(text))
-	if response.StatusCode < http.StatusInternalServerError {
-		return &RefusalError{response.StatusCode, message}
+	return convertFailure(response.StatusCode, strings.TrimSpace(string(text)), "replica "+c.replicas[index])
+}
+
+func convertFailure(statusCode int, message, sender string) error {
+	if statusCode < http.StatusInternalServerError {
+		return &RefusalError{statusCode, message}
 	}
-	return fmt.Errorf("replica %s: %s", c.replicas[index], message)
+	return fmt.Errorf("%s: %s", sender, message)
 }

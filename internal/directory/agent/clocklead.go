@@ -17,3 +17,11 @@ func (s *Session) GetClockLead(now time.Time) (lead time.Duration, isKnown bool)
 	clusterTime := time.UnixMilli(sample.wallTime).Add(now.Sub(sample.receivedAt))
 	return max(now.Sub(clusterTime), 0), true
 }
+
+// GetAnswerTime returns the cluster's clock as of the latest reply, or the zero time. It is safe for concurrent use.
+func (s *Session) GetAnswerTime() time.Time {
+	if sample := s.clusterClock.Load(); sample != nil && sample.wallTime != 0 {
+		return time.UnixMilli(sample.wallTime)
+	}
+	return time.Time{}
+}

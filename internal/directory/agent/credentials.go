@@ -23,8 +23,6 @@ const (
 	// tokenCheckTimeout bounds AuthorizePublisher, and tokenCheckHint is the retry hint after it.
 	tokenCheckTimeout = 1500 * time.Millisecond
 	tokenCheckHint    = time.Second
-	// maxConcurrentTokenChecks bounds what a flood of invented tokens at one relay costs the directory.
-	maxConcurrentTokenChecks = 64
 )
 
 // LoadRelayKeys returns a relay's keys. At a cloud relay's first start, it waits until the directory
@@ -132,13 +130,7 @@ func (a *Agent) requestTokenCheck(ctx context.Context, request protocol.OpenRequ
 	var reply protocol.TokenReply
 	ctx, cancel := context.WithTimeout(ctx, tokenCheckTimeout)
 	defer cancel()
-	select {
-	case a.tokenCheckSlots <- struct{}{}:
-		defer func() { <-a.tokenCheckSlots }()
-	case <-ctx.Done():
-		return reply, ctx.Err()
-	}
-	err := a.client.callLeader(ctx, protocol.PathCheckToken, request, &reply)
+	err := a.client.sellerCalls.callLeader(ctx, protocol.PathCheckToken, request, &reply)
 	return reply, err
 }
 

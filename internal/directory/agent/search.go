@@ -10,13 +10,18 @@ import (
 )
 
 const (
-	// hedgeDelay is how long the known leader has to answer a heartbeat before the other replicas are asked too.
-	hedgeDelay = 400 * time.Millisecond
+	// The known leader has twice the time of its latest answer, within these bounds, before the other replicas are
+	// asked too. A fixed delay would multiply the heartbeats just when the leader is slow.
+	minHedgeDelay = 400 * time.Millisecond
+	maxHedgeDelay = 2 * time.Second
 	// roundTimeout ends the attempts for one heartbeat, whose report is stale by then.
 	roundTimeout = 3 * time.Second
 	// Within a round a replica is asked again after retryInterval, or after outageRetryInterval if the last round failed.
 	retryInterval       = 250 * time.Millisecond
 	outageRetryInterval = 750 * time.Millisecond
+	// An edge waits at least retryIntervalPerNode for each node of its view, up to its heartbeat interval. A search
+	// then costs a replica no more than leading does.
+	retryIntervalPerNode = 2 * time.Millisecond
 )
 
 // RefusalError is a 4xx answer, which a retry would not change.
@@ -42,13 +47,16 @@ type leaderSearch struct {
 	roundCount          int
 	isInOutage          bool
 	reportedViewerCount int // as of the latest heartbeat with streams
+	// answerDelay is how long the leader took for its latest answer, unless that came from a search.
+	answerDelay time.Duration
 
 	heartbeat *protocol.Heartbeat // nil between rounds
 	startedAt time.Time
 	// retryAt is, by replica, when to ask it next. It is zero while its answer is awaited.
-	retryAt  []time.Time
-	isHedged bool // an attempt has failed
-	failure  error
+	retryAt         []time.Time
+	isHedged        bool // an attempt has failed
+	failure         error
+	hasLeaderFailed bool // an attempt at leaderIndex has
 
 	nextRoundAt time.Time
 	isReportDue bool
@@ -94,6 +102,7 @@ func (s *Session) Advance(now time.Time, reporter topology.Reporter) (attempts [
 		}
 		r.heartbeat = s.makeHeartbeat(reporter, r.roundCount%heartbeatsPerStreamReport == 0)
 		r.startedAt, r.isHedged, r.failure, r.isReportDue = now, false, nil, false
+		r.hasLeaderFailed = false
 		r.roundCount++
 		if viewerCount := r.heartbeat.Report.Viewers; r.heartbeat.HasStreams {
 			r.reportedViewerCount = viewerCount
@@ -101,7 +110,7 @@ func (s *Session) Advance(now time.Time, reporter topology.Reporter) (attempts [
 			r.roundCount, r.isReportDue = 0, true // the leader learns at once which stream surges
 		}
 		for index := range r.retryAt {
-			r.retryAt[index] = now.Add(hedgeDelay)
+			r.retryAt[index] = now.Add(min(max(2*r.answerDelay, minHedgeDelay), maxHedgeDelay))
 		}
 		r.retryAt[r.leaderIndex] = now
 	}
@@ -131,6 +140,9 @@ func (s *Session) HandleReply(now time.Time, attempt Attempt, reply *protocol.He
 		s.scheduleRetry(now, attempt.ReplicaIndex, err)
 		return outcome
 	}
+	if r.answerDelay = 0; attempt.ReplicaIndex == r.leaderIndex && !r.hasLeaderFailed {
+		r.answerDelay = now.Sub(r.startedAt)
+	}
 	r.leaderIndex, outcome.IsAnswered = attempt.ReplicaIndex, true
 	retryNow := false
 	if err == nil {
@@ -154,6 +166,10 @@ func (s *Session) scheduleRetry(now time.Time, replicaIndex int, err error) {
 	if r.isInOutage {
 		interval = outageRetryInterval
 	}
+	if view := s.GetView(); view != nil && s.description.Tier == topology.TierEdge {
+		interval = max(interval, min(time.Duration(len(view.Nodes))*retryIntervalPerNode, edgeHeartbeatInterval))
+	}
+	r.hasLeaderFailed = r.hasLeaderFailed || replicaIndex == r.leaderIndex
 	r.retryAt[replicaIndex], r.isHedged, r.failure = now.Add(s.addJitter(interval)), true, err
 }
 

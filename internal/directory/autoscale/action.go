@@ -41,11 +41,3 @@ type Inventory struct {
 	// ListedAt is that of the last complete list, or zero.
 	IsPartial bool
 }
-
-// GetNextCapacityIn returns the time until the first booting instance is expected, or 0 only if none is booting.
-func (s Status) GetNextCapacityIn() time.Duration {
-	if len(s.Booting) == 0 {
-		return 0
-	}
-	return max(s.Booting[0].ReadyIn, time.Millisecond)
-}

@@ -9,6 +9,8 @@ const (
 	silentLoadLifetime = time.Minute
 	// minFreshShare is the share of relays that must report for totals to be complete.
 	minFreshShare = 0.75
+	// A queue below minQueueShare of the demand counts as none.
+	minQueueShare = 0.01
 )
 
 // totals sums the relays' reports at one instant.
@@ -83,6 +85,8 @@ func sumReports(relays []Relay, isManaged func(id string) bool) totals {
 	}
 	return t
 }
+
+func (t totals) hasQueue() bool { return t.queued > 0 && t.queued >= minQueueShare*t.demand }
 
 func (t totals) isComplete() bool {
 	return t.freshCount > 0 && float64(t.freshCount) >= minFreshShare*float64(t.relayCount)

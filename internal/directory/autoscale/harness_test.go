@@ -39,6 +39,11 @@ type cluster struct {
 	// isInventoryPartial hides every instance from the planner, as a provider host that has never answered does.
 	isInventoryPartial bool
 
+	isAudienceUnknown bool
+
+	// isListPending withholds every list from the planner.
+	isListPending bool
+
 	// listingDelay is the age from which the provider lists an instance.
 	listingDelay time.Duration
 
@@ -152,8 +157,8 @@ func (c *cluster) countRelays(phase autoscale.Phase) (count int) {
 }
 
 func (c *cluster) getInventory() autoscale.Inventory {
-	if c.isInventoryPartial {
-		return autoscale.Inventory{IsPartial: true}
+	if c.isInventoryPartial || c.isListPending {
+		return autoscale.Inventory{IsPartial: c.isInventoryPartial}
 	}
 	instances := c.ledger.ListInstances()
 	for _, entry := range c.ledger.Entries() {
@@ -178,7 +183,9 @@ func (c *cluster) runFor(seconds, demand float64) {
 		if c.afterReports != nil {
 			c.afterReports()
 		}
-		for _, action := range c.planner.Plan(c.getTime(), c.state.Observe(), c.getInventory()) {
+		observation := c.state.Observe()
+		observation.IsAudienceUnknown = c.isAudienceUnknown
+		for _, action := range c.planner.Plan(c.getTime(), observation, c.getInventory()) {
 			c.planner.CompleteAction(c.getTime(), action, c.performAction(action))
 		}
 	}

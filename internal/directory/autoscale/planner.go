@@ -23,6 +23,9 @@ const (
 	// incompleteTimeout is how long mass silence is taken for the leader's own
 	// problem. After it, the planner scales out for the relays that do report.
 	incompleteTimeout = 5 * time.Second
+	// firstListTimeout is how long a new planner waits for the provider's list. It then orders by the records alone,
+	// since its term may end before a slow list does.
+	firstListTimeout = time.Second
 	// adoptionHold keeps an instance that someone else started for at least as
 	// long as it would take to get it back.
 	adoptionHold = 90 * time.Second
@@ -51,6 +54,7 @@ type Planner struct {
 	settings    Settings
 	idPrefix    string
 	launchCount int
+	startedAt   time.Time // of the first Plan
 
 	instances  map[string]*instance
 	boots      bootModel
@@ -81,7 +85,9 @@ func NewPlanner(settings Settings, nonce string) *Planner {
 // Plan returns the actions to start at now. Call it about twice a second, with
 // an observation taken after every action that was passed to CompleteAction.
 func (p *Planner) Plan(now time.Time, observation Observation, inventory Inventory) []Action {
-	if inventory.ListedAt.IsZero() && !inventory.IsPartial {
+	p.startedAt = cmp.Or(p.startedAt, now)
+	hasList := !inventory.ListedAt.IsZero() || inventory.IsPartial
+	if !hasList && (now.Sub(p.startedAt) < firstListTimeout || observation.mayHaveUnrecordedLaunches()) {
 		return nil
 	}
 	p.actions = nil
@@ -92,6 +98,9 @@ func (p *Planner) Plan(now time.Time, observation Observation, inventory Invento
 				i.firstSeenAt = now // it cannot register yet
 			}
 			continue
+		}
+		if !hasList && !i.ownLaunch {
+			continue // only a list shows whether an earlier leader has launched it
 		}
 		if kind, reason := p.planLifecycle(now, i, inventory.ListedAt); kind != "" {
 			p.startAction(now, i, kind, reason)
@@ -170,7 +179,8 @@ func (p *Planner) trackCompleteness(now time.Time, t totals) bool {
 		return true
 	}
 	p.completeSince, p.incompleteSince = time.Time{}, cmp.Or(p.incompleteSince, now)
-	return t.hasOwnedReports() || t.freshCount > 0 && now.Sub(p.incompleteSince) >= incompleteTimeout
+	// A queue shows that the silent relays have no capacity to offer.
+	return t.hasOwnedReports() || t.hasQueue() || t.freshCount > 0 && now.Sub(p.incompleteSince) >= incompleteTimeout
 }
 
 // hasCompleteReports reports whether reports have been complete for duration.
@@ -211,7 +221,11 @@ func (p *Planner) planCapacity(now time.Time, t totals, observation Observation,
 		sales = nil
 	}
 	lead := p.boots.getDeadline()
-	need := p.estimateNeed(now, t, t.estimateCalendarDemand(now, sales, catalog, lead))
+	announced := t.estimateCalendarDemand(now, sales, catalog, lead)
+	if announced.isOpen && observation.IsAudienceUnknown {
+		announced.ordered = 0 // it would count the sale's viewers twice
+	}
+	need := p.estimateNeed(now, t, announced)
 	p.status.NeededCount, p.status.Quota = capacity.countInstances(need.rate), p.settings.Quota
 	target := capacity.limitCount(p.status.NeededCount, p.settings.Quota)
 	p.status.TargetCount = target

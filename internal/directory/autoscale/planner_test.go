@@ -322,6 +322,55 @@ func TestNewLeaderScalesWhileAProviderHostIsDown(t *testing.T) {
 	c.requireInstanceCount(0, 0)
 }
 
+func TestNewLeaderDoesNotOrderForAnOpenSalesAudienceAgain(t *testing.T) {
+	const audience = 12000
+	c := newCluster(t, reactive, makeBehavior(60, 20))
+	setKnownAudience := func(count int) {
+		sales := c.state.Observe().Sales
+		sales[0].CurrentViewers, c.isAudienceUnknown = count, count < audience
+		c.state.SetSales(sales)
+	}
+	c.addSale(100, 3600, audience)
+	c.runFor(100, baseDemand)
+	setKnownAudience(audience)
+	c.runFor(30, baseDemand+audience)
+	expected := len(c.ledger.Entries())
+	c.changeLeader()
+	for second := 1; second <= 4; second++ {
+		setKnownAudience(audience * second / 4)
+		c.runFor(1, baseDemand+audience)
+	}
+	if count := len(c.ledger.Entries()); count != expected {
+		t.Errorf("%d instances were launched, expected the earlier leader's %d", count, expected)
+	}
+}
+
+func TestShortTermsLaunchOnceWithoutAListOrCompleteReports(t *testing.T) {
+	c := newCluster(t, reactive, makeBehavior(40, 40))
+	c.isListPending = true
+	for index := range edgeCount / 2 {
+		c.silent[fmt.Sprint("edge-", index)] = true
+	}
+	for range 10 {
+		c.changeLeader()
+		c.runFor(2, surgeDemand)
+		c.requireInstanceCount(14, 20) // the reporting edges lack 13 instances
+	}
+	if count := c.actionCounts[autoscale.Bar]; count > 0 {
+		t.Errorf("%d boots of earlier leaders were cancelled without a list", count)
+	}
+}
+
+func TestAdoptedInstanceMakesANewLeaderWaitForTheList(t *testing.T) {
+	c := newCluster(t, reactive, makeBehavior(40, 40))
+	c.isListPending = true
+	if err := c.state.Activate("manual-1", true); err != nil {
+		t.Fatal(err)
+	}
+	c.runFor(10, surgeDemand)
+	c.requireInstanceCount(0, 0)
+}
+
 func TestInstancesThatAreListedMinutesLateServeAndAreReturned(t *testing.T) {
 	c := newCluster(t, reactive, makeBehavior(40, 40, 60, 80))
 	c.listingDelay = 4 * time.Minute

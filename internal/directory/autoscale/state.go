@@ -7,8 +7,11 @@ package autoscale
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"time"
+
+	"github.com/vokalo-live/vokalo/client/admin"
 )
 
 // instanceIDPrefix starts the ID of every instance that a Controller launches.
@@ -108,8 +111,16 @@ type Observation struct {
 	Sales  []Sale
 	// Catalog may be zero if there are no Sales.
 	Catalog Catalog
+	// IsAudienceUnknown is true while Sale.CurrentViewers may lack viewers that the relays' loads include.
+	IsAudienceUnknown bool
 	// IsUnconfirmed is true while the cluster may have had another directory, whose instances have no record in this one.
 	IsUnconfirmed bool
+}
+
+// mayHaveUnrecordedLaunches reports whether the quota may be in use by instances that this directory did not launch.
+func (o Observation) mayHaveUnrecordedLaunches() bool {
+	isAdopted := func(relay Relay) bool { return relay.Cloud && !IsLaunchedID(relay.ID) }
+	return o.IsUnconfirmed || slices.ContainsFunc(o.Relays, isAdopted)
 }
 
 // State is the replicated directory as the Controller uses it. Each mutating
@@ -144,33 +155,7 @@ type Settings struct {
 }
 
 // Status is what the autoscaler publishes for retry hints and for operators.
-type Status struct {
-	// Demand is admitted plus queued load at the requested renditions.
-	Demand float64 `json:"demand"`
-	// Capacity is the sum of the limits of active relays with fresh reports.
-	Capacity float64 `json:"capacity"`
-	// TargetCount is the number of instances that the planner aims for.
-	TargetCount int `json:"target_count"`
-	// NeededCount is TargetCount without the limit of Quota.
-	NeededCount int `json:"needed_count"`
-	Quota       int `json:"quota"`
-	// MeasuredBootCount is the number of boots behind the estimates in Booting. At 0, they assume 40 to 90 s.
-	MeasuredBootCount int `json:"measured_boot_count"`
-	// Booting lists the instances on their way, earliest first.
-	Booting []BootingInstance `json:"booting,omitempty"`
-	// LastAction says what the planner last did and why; LastActionAt is when.
-	LastAction   string    `json:"last_action,omitempty"`
-	LastActionAt time.Time `json:"last_action_at,omitzero"`
-	// ProviderError is the latest provider failure. A success clears its own kind, and a failure that is not repeated expires.
-	ProviderError string `json:"provider_error,omitempty"`
-}
+type Status = admin.AutoscalerStatus
 
 // BootingInstance is capacity that is expected to arrive.
-type BootingInstance struct {
-	ID string `json:"id"`
-	// ReadyIn is the expected remaining boot time. It is relative, so it
-	// survives clock steps.
-	ReadyIn time.Duration `json:"ready_in_ns"`
-	// Limit is the rate that the instance is expected to admit.
-	Limit float64 `json:"limit"`
-}
+type BootingInstance = admin.BootingInstance

@@ -6,8 +6,7 @@ import (
 )
 
 const (
-	// A queue stands if it has been at least minQueueShare of the demand for standingQueueTime.
-	minQueueShare     = 0.01
+	// A queue stands once it has lasted standingQueueTime.
 	standingQueueTime = 10 * time.Second
 	// strandedLifetime is how long capacity counts as stranded after the queue has gone. An instance that serves the
 	// queue would otherwise be returned at once.
@@ -24,10 +23,9 @@ type strandedCapacity struct {
 // addObservation returns the stranded rate. lacksInstances says that the queue is explained by instances on their way.
 func (s *strandedCapacity) addObservation(now time.Time, t totals, lacksInstances bool) float64 {
 	unusedRate := 0.0
-	hasQueue := t.queued > 0 && t.queued >= minQueueShare*t.demand
 	// An instance needs its copies over the same link.
 	isSiteLinkFull := slices.ContainsFunc(t.fixedRelays, func(relay Relay) bool { return relay.IsSiteLinkFull })
-	if hasQueue && !lacksInstances && !isSiteLinkFull {
+	if t.hasQueue() && !lacksInstances && !isSiteLinkFull {
 		for _, relay := range t.fixedRelays {
 			unusedRate += max(relay.Limit-relay.Reserved, 0)
 		}

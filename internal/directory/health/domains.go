@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/vokalo-live/vokalo/internal/directory/admin"
+	"github.com/vokalo-live/vokalo/client/admin"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/vokalo-live/vokalo/internal/directory/admin"
+	"github.com/vokalo-live/vokalo/client/admin"
 )
 
 func TestDependenceOnOneDomainIsListed(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"container/list"
 	"slices"
 
-	"github.com/vokalo-live/vokalo/internal/directory/admin"
+	"github.com/vokalo-live/vokalo/client/admin"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/directory/admin"
+	"github.com/vokalo-live/vokalo/client/admin"
 )
 
 func TestRepeatedEventsDoNotDisplaceSingleOne(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/directory/admin"
+	"github.com/vokalo-live/vokalo/client/admin"
 	"github.com/vokalo-live/vokalo/internal/directory/autoscale"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
@@ -32,7 +32,7 @@ func newCluster() Cluster {
 }
 
 func addFault(c *Cluster, index int, kind topology.FaultKind) {
-	c.Nodes[index].LastReport.Faults = append(c.Nodes[index].LastReport.Faults, topology.Fault{Kind: kind})
+	c.Nodes[index].LastReport.Faults = append(c.Nodes[index].LastReport.Faults, admin.Fault{Kind: string(kind)})
 }
 
 func formatProblems(problems []admin.Problem) string {

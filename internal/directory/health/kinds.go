@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/directory/admin"
+	"github.com/vokalo-live/vokalo/client/admin"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -90,6 +90,8 @@ var Kinds = []Kind{
 	{string(topology.FaultPeerUnreachable), warning, 3 * time.Second, "The halls cannot repair each other. Video and acks continue.", "A hall is out of sync"},
 	{KindOutOfSync, warning, 3 * time.Second, "Some recordings have only the other hall's copy. Do not restart that hall.", "A hall is out of sync"},
 	{string(topology.FaultRecordsLost), warning, 0, "Replay fails for the ranges that contain them.", "A hall is out of sync"},
+	{string(topology.FaultArchiveFailing), warning, 3 * time.Second,
+		"The halls free no space, and old recordings may not replay. Acks continue.", "The archive fails"},
 	{string(topology.FaultDiskSlow), warning, 2 * time.Second, "Acks are late, and the shard admits no new broadcast.", "Acks are waiting"},
 	{KindProviderFailing, warning, 0, "No cloud relay can be launched. Admitted viewers are not affected.", "The cloud refuses"},
 	{KindQuotaReached, warning, time.Second, "Newcomers start at a lower rendition or queue. Admitted viewers are not affected.", "Clients are queued"},

@@ -1,6 +1,6 @@
 package health
 
-import "github.com/vokalo-live/vokalo/internal/directory/admin"
+import "github.com/vokalo-live/vokalo/client/admin"
 
 // Some viewers always have a bad path. A region has a problem from minLateViewerCount and minLateViewerShare on.
 const (

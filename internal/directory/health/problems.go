@@ -7,7 +7,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/directory/admin"
+	"github.com/vokalo-live/vokalo/client/admin"
+	"github.com/vokalo-live/vokalo/internal/directory/adminview"
 	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
@@ -51,8 +52,8 @@ func (l *problemList) addSized(size float64, kind, node, format string, argument
 	(*l)[len(*l)-1].Size = size
 }
 
-func (l *problemList) addFaults(node string, faults []topology.Fault, ignored ...topology.FaultKind) {
-	for _, fault := range faults {
+func (l *problemList) addFaults(node string, faults []admin.Fault, ignored ...topology.FaultKind) {
+	for _, fault := range adminview.ParseFaults(faults) {
 		if findKind(string(fault.Kind)) >= 0 && !slices.Contains(ignored, fault.Kind) {
 			l.add(string(fault.Kind), node, "%s %s", node, fault.Detail)
 		}
@@ -164,14 +165,14 @@ func (l *problemList) addUnreportedOrigin(origin *admin.Node) {
 
 func (l *problemList) checkLiveOrigin(origin, peer *admin.Node, isReportStale bool) {
 	// The survivor of a failed peer is not at fault, so a broken link counts only if both ends report it.
-	if peer != nil && peer.Live && topology.FindFault(peer.LastReport.Faults, topology.FaultPeerUnreachable) != nil {
+	if peer != nil && peer.Live && findFault(peer, topology.FaultPeerUnreachable) != nil {
 		l.addFaults(origin.ID, origin.LastReport.Faults)
 	} else {
 		l.addFaults(origin.ID, origin.LastReport.Faults, topology.FaultPeerUnreachable)
 	}
 	if origin.LastReport.Repairing && peer != nil && peer.Live {
 		l.add(KindOutOfSync, origin.ID, "%s is copying what it lacks from %s", origin.ID, peer.ID)
-	} else if fault := topology.FindFault(origin.LastReport.Faults, topology.FaultIncomplete); fault != nil {
+	} else if fault := findFault(origin, topology.FaultIncomplete); fault != nil {
 		l.add(KindOutOfSync, origin.ID, "%s %s", origin.ID, fault.Detail)
 	} else if isReportStale {
 		l.addUnreportedOrigin(origin)
@@ -285,4 +286,9 @@ func (l *problemList) checkClocks(cluster Cluster) {
 			l.add(KindClockSkew, names[index], "The clock of %s is %.0f s %s the cluster's", names[index], math.Abs(skew), direction)
 		}
 	}
+}
+
+// findFault returns the fault of kind in the last report of node, or nil.
+func findFault(node *admin.Node, kind topology.FaultKind) *topology.Fault {
+	return topology.FindFault(adminview.ParseFaults(node.LastReport.Faults), kind)
 }

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/directory/admin"
+	"github.com/vokalo-live/vokalo/client/admin"
 )
 
 type problemKey struct{ kind, node string }

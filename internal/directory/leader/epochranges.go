@@ -51,6 +51,26 @@ func (t *Tracker) SelectEpochCount(replicated *state.State, request *protocol.Op
 // supportsEpochRanges reports whether every replica and every origin does. An origin of the previous release would end
 // a broadcast at the second epoch of its grant. One that is down is taken to be as it was at the last range.
 func (t *Tracker) supportsEpochRanges(replicated *state.State) bool {
+	basis := rangeSupportBasis{replicated, replicated.Revision, replicated.HasEpochRanges}
+	if t.rangeSupport.basis != basis {
+		t.rangeSupport = rangeSupport{basis, t.doOriginsAcceptRanges(replicated)}
+	}
+	return t.rangeSupport.isAccepted && replicated.HasVersion(state.Version4)
+}
+
+// rangeSupport spares each open a scan of all nodes. RecordHeartbeat clears it when an origin's answer changes.
+type rangeSupport struct {
+	basis      rangeSupportBasis
+	isAccepted bool
+}
+
+type rangeSupportBasis struct {
+	replicated     *state.State
+	revision       uint64
+	hasEpochRanges bool
+}
+
+func (t *Tracker) doOriginsAcceptRanges(replicated *state.State) bool {
 	originCount := 0
 	for _, node := range replicated.Nodes {
 		if node.Role != topology.RoleOrigin {
@@ -65,5 +85,5 @@ func (t *Tracker) supportsEpochRanges(replicated *state.State) bool {
 		}
 		originCount++
 	}
-	return originCount > 0 && replicated.HasVersion(state.Version4)
+	return originCount > 0
 }

@@ -29,6 +29,11 @@ func (t *Tracker) MakeActivation(
 	}
 	activation := &state.Activation{Node: node, BootID: heartbeat.BootID, PreviousIncarnation: node.Incarnation}
 	if stored := heartbeat.Report.Checkpoint; stored != nil && role == topology.RoleOrigin {
+		if !stored.AppliesOrders && topology.HasOrders(replicated.Deletions) {
+			const format = "%w: origin %q runs an earlier release, which would ignore clips and kept or " +
+				"deleted shows; upgrade it"
+			return state.Command{}, fmt.Errorf(format, state.ErrInvalid, node.ID)
+		}
 		activation.Checkpoint = stored.CheckpointID
 		if replicated.IsUpgraded() {
 			activation.HighestEpoch = stored.HighestEpoch
@@ -40,9 +45,6 @@ func (t *Tracker) MakeActivation(
 // IsStaleActivation reports whether an activation failed with err only because it expected an earlier incarnation.
 // The heartbeat is then answered, and the reply tells the node the present one.
 func IsStaleActivation(err error) bool { return errors.Is(err, state.ErrConflict) }
-
-// SetNextCapacityIn sets topology.Loads.NextCapacityIn of later replies.
-func (t *Tracker) SetNextCapacityIn(delay time.Duration) { t.nextCapacityIn = delay }
 
 // AnswerHeartbeat records the heartbeat of a sender with role, and returns the reply without Checkpoint.
 func (t *Tracker) AnswerHeartbeat(replicated *state.State, role topology.Role, heartbeat *protocol.Heartbeat, now time.Duration) (reply protocol.HeartbeatReply, err error) {
@@ -80,7 +82,7 @@ func (t *Tracker) AnswerHeartbeat(replicated *state.State, role topology.Role, h
 			reply.Audiences = t.countViewers(heartbeat.Report.CountedStreams)
 			reply.Loads = t.SampleLoads(node.Region)
 			reply.Loads.Health = t.assessment.GetHint(&node.Node)
-			reply.Loads.NextCapacityIn, reply.Loads.ClusterTime = t.nextCapacityIn, t.GetClusterTime(now)
+			reply.Loads.Queue.Boots, reply.Loads.ClusterTime = t.boots, t.GetClusterTime(now)
 		}
 	}
 	if authorityError != nil {

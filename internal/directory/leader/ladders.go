@@ -22,17 +22,16 @@ const (
 )
 
 // UpdateLadderStreams sets protocol.HeartbeatReply.LadderStreams and SlowViewerStreams of later replies. Call it
-// after PlanMaintenance.
+// after PlanMaintenance. It may release Tracker.Lock.
 func (t *Tracker) UpdateLadderStreams(replicated *state.State, wallTime time.Time) {
 	var limit float64
 	for _, session := range t.loads.all {
 		limit += session.Report.Limit
 	}
 	audiences := map[string]int{}
-	for name := range t.streamSets.watched {
-		total := t.streams.Get(name)
-		rate := float64(total.ViewerCount) * float64(total.Bitrates.Highest) / 8
-		if total.ViewerCount >= hotViewerCount || rate >= hotCapacityShare*limit {
+	hotRate := max(hotCapacityShare*limit, 0)
+	for _, name := range t.listWatchedStreams(hotRate) {
+		if total := t.streams.Get(name); total.isHot(hotRate) {
 			audiences[name] = total.ViewerCount
 		}
 	}
@@ -42,6 +41,12 @@ func (t *Tracker) UpdateLadderStreams(replicated *state.State, wallTime time.Tim
 		}
 	}
 	t.ladderStreams, t.slowViewerStreams = listMostWatched(audiences), listMostWatched(t.countSlowViewerAudiences())
+}
+
+// isHot reports whether the stream has hotViewerCount viewers, or enough to take hotRate.
+func (s *StreamTotal) isHot(hotRate float64) bool {
+	rate := float64(s.ViewerCount) * float64(s.Bitrates.Highest) / 8
+	return s.ViewerCount >= hotViewerCount || s.ViewerCount >= minHotViewerCount && rate >= hotRate
 }
 
 // countSlowViewerAudiences keeps a stream while it is watched, since its slow viewers keep up once it has a ladder.

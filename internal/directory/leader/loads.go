@@ -19,26 +19,23 @@ const (
 	MaxSampleSize = uniformSampleSize + regionSampleSize + centralSampleSize + cloudSampleSize
 )
 
-// minUpgradeAge is the age below which an HLS session is not upgraded: a surge that began then has not shown its size.
-const minUpgradeAge = 12 * time.Second
-
 // loadIndex lists the usable relays as of the last PlanMaintenance. Their reports stay current through the pointers.
 type loadIndex struct {
 	all, central, freeCloud         []*Session
 	cdn                             topology.CDNHint
+	queue                           topology.QueueHint
 	siteLink                        topology.SiteLinkHint
 	regions                         map[string][]*Session
 	queuedRate, reserveUsed, refill float64
 	upgradedBefore                  int64         // see protocol.Loads
 	clockOffset                     time.Duration // from the term's time to the Unix time of the relays' ticket clocks; 0 if unknown
 	domainReserve                   float64
-	upgradeFree                     float64
 	free, reserve                   float64 // summed over all; reserve excludes free
 }
 
 func (t *Tracker) indexLoads(nodes []*state.Node, now time.Duration) {
-	index, deficit := loadIndex{regions: map[string][]*Session{}, upgradedBefore: t.loads.upgradedBefore}, 0.0
-	var upgradeSteps []int64
+	index := loadIndex{regions: map[string][]*Session{}, upgradedBefore: t.loads.upgradedBefore}
+	var upgrades upgradeDemand
 	clockOffsets := map[bool][]time.Duration{} // by Report.IsClockSynchronized
 	for _, node := range nodes {
 		session := t.sessions[node.ID]
@@ -51,10 +48,8 @@ func (t *Tracker) indexLoads(nodes []*state.Node, now time.Duration) {
 		}
 		index.queuedRate += session.Report.QueuedRate
 		index.upgradedBefore = max(index.upgradedBefore, session.Report.UpgradedBefore)
-		deficit += session.Report.Deficit
-		if step := session.Report.UpgradeStep; step != 0 {
-			upgradeSteps = append(upgradeSteps, step)
-		}
+		index.queue.Add(&session.Report)
+		upgrades.add(&session.Report)
 		if node.State != topology.StateActive || session.Report.Sealed {
 			continue
 		}
@@ -62,7 +57,6 @@ func (t *Tracker) indexLoads(nodes []*state.Node, now time.Duration) {
 		index.reserveUsed += session.Report.ReserveUsed + session.Report.DisplacedRate
 		index.refill += session.Report.Refill
 		index.domainReserve += session.Report.DomainReserve
-		index.upgradeFree += session.Report.UpgradeFree
 		index.free += session.Report.Free
 		index.reserve += max(session.Report.ReserveFree-session.Report.Free, 0)
 		index.regions[node.Region] = append(index.regions[node.Region], session)
@@ -82,17 +76,7 @@ func (t *Tracker) indexLoads(nodes []*state.Node, now time.Duration) {
 	index.siteLink = t.sumSiteLink(nodes, now)
 	index.cdn = computeCDNHint(index.all)
 	t.loads = index
-	latest, committed := t.GetClusterTime(now)-minUpgradeAge.Milliseconds(), index.queuedRate+index.reserveUsed
-	switch {
-	case deficit == 0:
-	case index.refill >= deficit+committed+index.domainReserve:
-		t.loads.upgradedBefore = max(index.upgradedBefore, latest)
-	case len(upgradeSteps) > 0 && index.upgradeFree >= deficit/topology.UpgradeStepCount+committed:
-		// A relay counts a session in its step until it is upgraded, so no capacity is granted twice. The median
-		// keeps a full relay, whose few sessions must move first, from holding up the others.
-		slices.Sort(upgradeSteps)
-		t.loads.upgradedBefore = max(index.upgradedBefore, min(upgradeSteps[(len(upgradeSteps)-1)/2], latest))
-	}
+	t.loads.upgradedBefore = upgrades.advanceUpgradeTime(&index, t.GetClusterTime(now))
 }
 
 // GetClusterTime returns protocol.Loads.ClusterTime.
@@ -103,10 +87,27 @@ func (t *Tracker) GetClusterTime(now time.Duration) int64 {
 	return (now + t.loads.clockOffset).Milliseconds()
 }
 
-// SampleLoads returns a fresh sample for a relay of region, without NextCapacityIn.
+// relayLoad is what a sample has of a session's report.
+type relayLoad struct {
+	nodeID      string
+	rates       [4]int64 // see protocol.Loads
+	waitSeconds int
+	// sampleNumber is Tracker.sampleCount as of the latest sample that has the relay.
+	sampleNumber uint64
+}
+
+func newRelayLoad(nodeID string, report *topology.Report) relayLoad {
+	return relayLoad{
+		nodeID: nodeID, waitSeconds: int((report.ServedWait + time.Second - 1) / time.Second),
+		rates: [4]int64{int64(report.Free), int64(report.ReserveFree), int64(report.Spare), int64(report.Refill)},
+	}
+}
+
+// SampleLoads returns a fresh sample for a relay of region, without the boots.
 func (t *Tracker) SampleLoads(region string) *protocol.Loads {
 	sample := t.loads.all
 	if len(sample) > MaxSampleSize {
+		t.sampleCount++
 		sample = t.appendSample(make([]*Session, 0, MaxSampleSize), t.loads.all, uniformSampleSize)
 		sample = t.appendSample(sample, t.loads.regions[region], regionSampleSize)
 		sample = t.appendSample(sample, t.loads.central, centralSampleSize)
@@ -115,16 +116,15 @@ func (t *Tracker) SampleLoads(region string) *protocol.Loads {
 	loads := &protocol.Loads{
 		NodeIDs: make([]string, len(sample)), Rates: make([][4]int64, len(sample)), QueuedRate: int64(t.loads.queuedRate),
 		FreeCloudCount: len(t.loads.freeCloud), ReserveUsed: int64(t.loads.reserveUsed), Refill: int64(t.loads.refill),
-		UpgradedBefore: t.loads.upgradedBefore, CDN: t.loads.cdn, SiteLink: t.loads.siteLink,
+		UpgradedBefore: t.loads.upgradedBefore, CDN: t.loads.cdn, SiteLink: t.loads.siteLink, Queue: t.loads.queue,
 	}
 	for index, session := range sample {
-		loads.NodeIDs[index] = session.node.ID
-		loads.Rates[index] = [4]int64{int64(session.Report.Free), int64(session.Report.ReserveFree), int64(session.Report.Spare), int64(session.Report.Refill)}
-		if wait := session.Report.ServedWait; wait > 0 {
+		loads.NodeIDs[index], loads.Rates[index] = session.load.nodeID, session.load.rates
+		if session.load.waitSeconds > 0 {
 			if loads.ServedWaits == nil {
 				loads.ServedWaits = make([]int, len(sample))
 			}
-			loads.ServedWaits[index] = int((wait + time.Second - 1) / time.Second)
+			loads.ServedWaits[index] = session.load.waitSeconds
 		}
 	}
 	return loads
@@ -135,8 +135,10 @@ func (t *Tracker) appendSample(sample, population []*Session, count int) []*Sess
 	for index := range min(count, len(population)) {
 		drawn := index + t.random.IntN(len(population)-index)
 		population[index], population[drawn] = population[drawn], population[index]
-		if !slices.Contains(sample, population[index]) {
-			sample = append(sample, population[index])
+	}
+	for _, session := range population[:min(count, len(population))] {
+		if session.load.sampleNumber != t.sampleCount {
+			session.load.sampleNumber, sample = t.sampleCount, append(sample, session)
 		}
 	}
 	return sample

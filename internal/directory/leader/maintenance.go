@@ -33,6 +33,7 @@ func (t *Tracker) PlanMaintenance(replicated *state.State, now time.Duration) st
 	largeStreams := t.listLargeStreams() // first, since it lets the state change
 	nodes := t.syncSessions(replicated, now)
 	t.extendLeasesInMassSilence(nodes, now)
+	t.extendLeasesByQueueDelay(nodes)
 	var maintenance state.Maintenance
 	input := placement.Input{ExpiryLimit: expiryLimit, SpreadLimit: spreadLimit, FirstGroup: t.random.IntN(topology.GroupCount)}
 	t.idle = true
@@ -125,6 +126,32 @@ func (t *Tracker) extendLeasesInMassSilence(nodes []*state.Node, now time.Durati
 	for _, node := range nodes {
 		if session := t.sessions[node.ID]; node.Alive {
 			session.leaseEnd = max(session.leaseEnd, now+LeaseDuration)
+		}
+	}
+}
+
+// SetQueueDelay tells PlanMaintenance how long the oldest heartbeat has been waiting for the leader's CPU.
+func (t *Tracker) SetQueueDelay(delay time.Duration) { t.queueDelay = delay }
+
+// RecordUnservedHeartbeat extends the lease of a node whose heartbeat the leader has had no time to read.
+func (t *Tracker) RecordUnservedHeartbeat(replicated *state.State, nodeID string, now time.Duration) {
+	if node := replicated.Nodes[nodeID]; node != nil && node.Alive {
+		session := t.openSession(node, now)
+		session.leaseEnd = max(session.leaseEnd, now+LeaseDuration+MaxHeartbeatWait)
+	}
+}
+
+// extendLeasesByQueueDelay keeps the leader's own delay from counting as a node's silence. It allows that delay twice,
+// since a node can give up one heartbeat in the queue.
+func (t *Tracker) extendLeasesByQueueDelay(nodes []*state.Node) {
+	for _, node := range nodes {
+		session := t.sessions[node.ID]
+		regularEnd := FirstLeaseDuration
+		if session.Reported {
+			regularEnd = session.HeardAt + LeaseDuration
+		}
+		if node.Alive {
+			session.leaseEnd = max(session.leaseEnd, regularEnd+2*t.queueDelay)
 		}
 	}
 }

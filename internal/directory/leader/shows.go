@@ -43,17 +43,18 @@ type showTimer struct {
 // originReports is a copy of the live origins' reports, which needs no lock.
 type originReports struct {
 	sessions     []Session
+	inputs       map[string]originInputs // of sessions, by node ID
 	isShardHeard [topology.MaxShardCount]bool
-	// isShardCurrent: an origin's report cannot be stale, because it has been live since before currentSince.
+	// isShardCurrent: an origin's report cannot be stale, because it has been live for staleReportDuration.
 	isShardCurrent [topology.MaxShardCount]bool
-	currentSince   time.Duration
 	// isComplete: every origin that is alive holds this directory's checkpoint, and has reported its broadcasts.
 	isComplete bool
 }
 
 func (t *Tracker) copyOriginReports(replicated *state.State, now time.Duration) (reports originReports) {
 	isAwaited := false
-	reports.currentSince = now - staleReportDuration
+	currentSince := now - staleReportDuration
+	reports.inputs = map[string]originInputs{}
 	for _, node := range replicated.Nodes {
 		if node.Role != topology.RoleOrigin {
 			continue
@@ -63,7 +64,12 @@ func (t *Tracker) copyOriginReports(replicated *state.State, now time.Duration) 
 			isAwaited = isAwaited || node.Alive
 			continue
 		}
-		reports.isShardCurrent[node.Shard] = reports.isShardCurrent[node.Shard] || session.liveSince <= reports.currentSince
+		isCurrent := session.liveSince <= currentSince
+		reports.isShardCurrent[node.Shard] = reports.isShardCurrent[node.Shard] || isCurrent
+		reports.inputs[node.ID] = originInputs{
+			streams: session.streams, previousStreams: session.previousStreams, isCurrent: isCurrent,
+			endedEpochs: session.endedEpochs, storedEnds: session.storedEnds,
+		}
 		reports.sessions = append(reports.sessions, *session)
 		reports.isShardHeard[node.Shard] = true
 		stored := session.Report.Checkpoint
@@ -74,17 +80,26 @@ func (t *Tracker) copyOriginReports(replicated *state.State, now time.Duration) 
 	return reports
 }
 
-func (r *originReports) mergeInputs(expectedCount int) map[string]inputReport {
-	inputs := make(map[string]inputReport, expectedCount)
-	raiseEndedEpoch := func(name string, epoch uint32) {
-		input := inputs[name]
-		input.endedEpoch = max(input.endedEpoch, epoch)
-		inputs[name] = input
+// mergeInputs returns the input of each of names, which may repeat.
+func (r *originReports) mergeInputs(names []string) map[string]inputReport {
+	inputs := map[string]inputReport{}
+	for _, name := range names {
+		inputs[name] = inputReport{}
 	}
-	for _, session := range r.sessions {
-		for _, report := range session.streams {
-			input := inputs[report.Stream]
-			if report.Epoch == 0 || report.Epoch < input.epoch {
+	if len(inputs) == 0 {
+		return inputs
+	}
+	raiseEndedEpoch := func(name string, epoch uint32) {
+		if input, isListed := inputs[name]; isListed {
+			input.endedEpoch = max(input.endedEpoch, epoch)
+			inputs[name] = input
+		}
+	}
+	for _, session := range r.inputs {
+		for index := range session.streams {
+			report := &session.streams[index]
+			input, isListed := inputs[report.Stream]
+			if !isListed || report.Epoch == 0 || report.Epoch < input.epoch {
 				continue
 			}
 			if report.Epoch > input.epoch {
@@ -93,7 +108,7 @@ func (r *originReports) mergeInputs(expectedCount int) map[string]inputReport {
 			input.storedShow = max(input.storedShow, report.Show)
 			input.cutGateway = cmp.Or(input.cutGateway, report.CutGateway)
 			input.isLive = input.isLive || !report.Interrupted
-			input.isCurrent = input.isCurrent || !report.Interrupted && session.liveSince <= r.currentSince
+			input.isCurrent = input.isCurrent || !report.Interrupted && session.isCurrent
 			inputs[report.Stream] = input
 		}
 		for name, epoch := range session.endedEpochs {
@@ -103,9 +118,9 @@ func (r *originReports) mergeInputs(expectedCount int) map[string]inputReport {
 			raiseEndedEpoch(name, end.EndedEpoch)
 		}
 	}
-	for _, session := range r.sessions {
+	for _, session := range r.inputs {
 		for _, report := range session.previousStreams {
-			if input := inputs[report.Stream]; report.Epoch > input.epoch {
+			if input, isListed := inputs[report.Stream]; isListed && report.Epoch > input.epoch {
 				inputs[report.Stream] = inputReport{epoch: report.Epoch, storedShow: report.Show, endedEpoch: input.endedEpoch, wasOpen: true}
 			}
 		}
@@ -117,7 +132,7 @@ func (r *originReports) mergeInputs(expectedCount int) map[string]inputReport {
 			inputs[name] = input
 		}
 	}
-	for _, session := range r.sessions {
+	for _, session := range r.inputs {
 		for _, report := range session.previousStreams {
 			input, show := inputs[report.Stream], cmp.Or(report.Show, report.Epoch)
 			isEarlier := report.Epoch < input.epoch && show < cmp.Or(input.storedShow, input.epoch)
@@ -147,7 +162,7 @@ func (t *Tracker) PlanShows(
 	if !hasAuthority {
 		return update
 	}
-	candidates := t.listShowCandidates(replicated, reports.mergeInputs(len(t.showScan.inputs)))
+	candidates := reports.mergeInputs(t.listShowCandidates(replicated, reports.inputs))
 	cutContacts := gateways.findLastContacts()
 	timers := make(map[string]showTimer, len(t.showTimers))
 	update.Adopted = map[string]uint32{}
@@ -204,7 +219,7 @@ func (t *Tracker) PlanShows(
 			update.Changes = append(update.Changes, change)
 		}
 		_, hasAdoption := update.Adopted[name]
-		dependsOnTime := situation.isOpen && !input.isLive || input.isLive && !input.isCurrent
+		dependsOnTime := situation.isOpen && !input.isLive || situation.show.IsInterrupted && !input.isCurrent
 		if change.Type != "" || hasAdoption || dependsOnTime || situation.isSlow {
 			t.showScan.unsettled = append(t.showScan.unsettled, name)
 		}

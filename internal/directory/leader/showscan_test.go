@@ -2,6 +2,7 @@ package leader
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"reflect"
 	"testing"
@@ -20,16 +21,18 @@ func TestPlanShowsFindsWhatAScanOfAllStreamsFinds(t *testing.T) {
 		replicated.Apply(state.Command{Upgrade: state.LatestVersion})
 		nodes := []topology.Node{
 			{ID: "a", Role: topology.RoleOrigin, Hall: "a"}, {ID: "b", Role: topology.RoleOrigin, Hall: "b"},
-			{ID: "gateway", Role: topology.RoleRelay, Tier: topology.TierCentral, Region: "site", PublicURL: "http://host"},
+			{ID: "gateway", Role: topology.RoleRelay, Tier: topology.TierCentral, PublicURL: "http://host"},
 		}
 		for _, node := range nodes {
 			node.Address, node.IngressRate, node.EgressRate = "host:1", 1, 1
-			if err := replicated.Apply(state.Command{Activate: &state.Activation{Node: node, BootID: 1}}).Err; err != nil {
+			activation := &state.Activation{Node: node, BootID: 1}
+			if err := replicated.Apply(state.Command{Activate: activation}).Err; err != nil {
 				t.Fatal(err)
 			}
 		}
 		incremental, complete := NewTracker(rand.New(rand.NewPCG(1, 1))), NewTracker(rand.New(rand.NewPCG(1, 1)))
-		reports, endedEpochs, silentUntil := map[[2]string]topology.StreamReport{}, map[string]uint32{}, map[string]time.Duration{}
+		reports := map[[2]string]topology.StreamReport{}
+		endedEpochs, silentUntil := map[string]uint32{}, map[string]time.Duration{}
 		for now := time.Duration(0); now < 3*time.Minute; now += ShowInterval {
 			name, node := fmt.Sprint("shop-", random.IntN(streamCount)), nodes[random.IntN(len(nodes))]
 			stream, key := replicated.Streams[name], [2]string{node.ID, name}
@@ -45,12 +48,15 @@ func TestPlanShowsFindsWhatAScanOfAllStreamsFinds(t *testing.T) {
 			case action < 7:
 				delete(reports, key)
 			case action < 16 && node.Role == topology.RoleRelay:
-				reports[key] = topology.StreamReport{Stream: name, Ingest: &topology.IngestReport{SlowSpeed: float32(random.IntN(2))}}
+				ingest := &topology.IngestReport{SlowSpeed: float32(random.IntN(2))}
+				reports[key] = topology.StreamReport{Stream: name, Ingest: ingest}
 			case action < 16:
-				reports[key] = topology.StreamReport{Stream: name, Epoch: stream.Epoch, Show: stream.Show, Interrupted: action == 7}
+				reports[key] = topology.StreamReport{
+					Stream: name, Epoch: stream.Epoch, Show: stream.Show, Interrupted: action == 7,
+				}
 			}
 			for _, node := range nodes {
-				report := topology.Report{EndedEpochs: endedEpochs}
+				report := topology.Report{EndedEpochs: maps.Clone(endedEpochs)}
 				for key, stream := range reports {
 					if key[0] == node.ID {
 						report.Streams = append(report.Streams, stream)
@@ -64,7 +70,8 @@ func TestPlanShowsFindsWhatAScanOfAllStreamsFinds(t *testing.T) {
 			complete.showScan = showScan{}
 			expected := complete.PlanShows(replicated, window, now, time.Time{})
 			actual := incremental.PlanShows(replicated, window, now, time.Time{})
-			if !reflect.DeepEqual(actual, expected) || !reflect.DeepEqual(incremental.inputlessShows, complete.inputlessShows) {
+			hasSameShows := reflect.DeepEqual(incremental.inputlessShows, complete.inputlessShows)
+			if !reflect.DeepEqual(actual, expected) || !hasSameShows {
 				t.Fatalf("seed %d at %v: got %+v, expected %+v", seed, now, actual, expected)
 			}
 			for _, change := range actual.Changes {

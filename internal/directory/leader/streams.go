@@ -26,13 +26,13 @@ func (t *Tracker) FillGrant(replicated *state.State, grant *auth.Grant, now time
 	if total.OriginCount > 0 {
 		grant.ReservedBitrate = total.totalBitrate
 	}
-	if t.isAudienceUnknown(replicated, now) {
+	if t.IsAudienceUnknown(replicated, now) {
 		grant.ViewerBitrate = 1 // a takeover at higher bitrates retries with a renewed grant
 	}
 }
 
-// isAudienceUnknown reports whether a new leader still awaits some relay's report of its streams.
-func (t *Tracker) isAudienceUnknown(replicated *state.State, now time.Duration) bool {
+// IsAudienceUnknown reports whether a new leader still awaits some relay's report of its streams.
+func (t *Tracker) IsAudienceUnknown(replicated *state.State, now time.Duration) bool {
 	if now >= FirstLeaseDuration {
 		return false
 	}
@@ -104,7 +104,8 @@ func (s *Session) FindStream(stream string) (topology.StreamReport, bool) {
 }
 
 func findReport(reports []topology.StreamReport, stream string) (topology.StreamReport, bool) {
-	index, isFound := slices.BinarySearchFunc(reports, topology.StreamReport{Stream: stream}, compareReports)
+	target := topology.StreamReport{Stream: stream}
+	index, isFound := slices.BinarySearchFunc(reports, target, topology.CompareStreamReports)
 	if !isFound {
 		return topology.StreamReport{}, false
 	}

@@ -9,8 +9,11 @@ import (
 type streamSets struct {
 	// irregular streams are slow, or no origin receives their input.
 	irregular streamSet
-	// watched streams have at least minHotViewerCount viewers.
-	watched streamSet
+	// slow streams have an input that falls behind real time.
+	slow streamSet
+	// watched streams are those that isHot accepts at watchedRate.
+	watched     streamSet
+	watchedRate float64
 	// fannedOut streams have a ParentRate above fanOutLimit.
 	fannedOut   streamSet
 	fanOutLimit float64
@@ -19,22 +22,24 @@ type streamSets struct {
 type streamSet map[string]struct{}
 
 // membership says which of the streamSets have a stream.
-type membership struct{ isIrregular, isWatched, isFannedOut bool }
+type membership struct{ isIrregular, isSlow, isWatched, isFannedOut bool }
 
 func newStreamSets() streamSets {
-	return streamSets{irregular: streamSet{}, watched: streamSet{}, fannedOut: streamSet{}}
+	return streamSets{irregular: streamSet{}, slow: streamSet{}, watched: streamSet{}, fannedOut: streamSet{}}
 }
 
 func (s *streamSets) classifyTotal(total *StreamTotal) membership {
 	return membership{
 		isIrregular: total.reportCount > 0 && (total.OriginCount <= total.InterruptedCount || total.SlowCount > 0),
-		isWatched:   total.ViewerCount >= minHotViewerCount,
+		isSlow:      total.SlowCount > 0,
+		isWatched:   total.isHot(s.watchedRate),
 		isFannedOut: float64(total.ParentRate) > s.fanOutLimit,
 	}
 }
 
 func (s *streamSets) setMembership(name string, next membership) {
 	s.irregular.setMember(name, next.isIrregular)
+	s.slow.setMember(name, next.isSlow)
 	s.watched.setMember(name, next.isWatched)
 	s.fannedOut.setMember(name, next.isFannedOut)
 }
@@ -54,11 +59,25 @@ func (s streamSet) listNames() []string { return slices.Collect(maps.Keys(s)) }
 func (t *Tracker) listFannedOutStreams(limit float64) []string {
 	if sets := &t.streamSets; limit != sets.fanOutLimit {
 		sets.fanOutLimit = limit
-		for name, total := range t.scanTotals() {
-			sets.setMembership(name, sets.classifyTotal(total))
-		}
+		t.classifyAllStreams()
 	}
 	return t.streamSets.fannedOut.listNames()
+}
+
+// listWatchedStreams returns at least the streams that are hot at rate. After a change of rate by a factor of two it
+// scans all streams, and releases Tracker.Lock between batches.
+func (t *Tracker) listWatchedStreams(rate float64) []string {
+	if sets := &t.streamSets; rate < sets.watchedRate || rate > 4*sets.watchedRate {
+		sets.watchedRate = rate / 2
+		t.classifyAllStreams()
+	}
+	return t.streamSets.watched.listNames()
+}
+
+func (t *Tracker) classifyAllStreams() {
+	for name, total := range t.scanTotals() {
+		t.streamSets.setMembership(name, t.streamSets.classifyTotal(total))
+	}
 }
 
 // ListIrregularStreams returns the number of streams that are simply live, and the names of the other streams that a

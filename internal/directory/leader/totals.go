@@ -5,6 +5,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/vokalo-live/vokalo/internal/directory/scan"
 	"github.com/vokalo-live/vokalo/internal/topology"
@@ -36,18 +37,19 @@ type reportChange struct {
 	isOrigin                   bool
 }
 
-func compareReports(a, b topology.StreamReport) int { return cmp.Compare(a.Stream, b.Stream) }
-
-// SortReports orders a heartbeat's streams. RecordHeartbeat does so otherwise, with Tracker.Lock held.
-func SortReports(streams []topology.StreamReport) {
-	if !slices.IsSortedFunc(streams, compareReports) {
-		slices.SortFunc(streams, compareReports)
+// sortReports orders a heartbeat's streams, unless protocol.Heartbeat.Unpack has.
+func sortReports(streams []topology.StreamReport) {
+	for index := 1; index < len(streams); index++ {
+		if streams[index].Stream < streams[index-1].Stream {
+			slices.SortFunc(streams, topology.CompareStreamReports)
+			return
+		}
 	}
 }
 
 // replaceStreams leaves the totals to sumBatch.
 func (t *Tracker) replaceStreams(session *Session, streams []topology.StreamReport) {
-	SortReports(streams)
+	sortReports(streams)
 	isOrigin := session.node.Role == topology.RoleOrigin
 	totals := make([]*StreamTotal, len(streams))
 	t.reportChanges = append(t.reportChanges, reportChange{streams, session.streams, totals, session.streamTotals, isOrigin})
@@ -63,21 +65,34 @@ func (t *Tracker) SumReports() {
 }
 
 func (t *Tracker) sumBatch() {
-	for count := 0; count < scan.BatchSize && len(t.reportChanges) > 0; count++ {
+	for remaining := scan.BatchSize; remaining > 0 && len(t.reportChanges) > 0; {
 		change := &t.reportChanges[0]
-		if len(change.added)+len(change.removed) == 0 {
-			t.reportChanges = slices.Delete(t.reportChanges, 0, 1)
-		} else {
+		t.prefetchTotals(change.removedTotals[:min(remaining, len(change.removedTotals))])
+		for ; remaining > 0 && !change.isDone(); remaining-- {
 			t.sumNextStream(change)
 		}
+		if change.isDone() {
+			t.reportChanges = slices.Delete(t.reportChanges, 0, 1)
+		}
 	}
+}
+
+func (c *reportChange) isDone() bool { return len(c.added)+len(c.removed) == 0 }
+
+// prefetchTotals reads both ends of each of totals. Their cache misses overlap here, and would not in sumNextStream.
+func (t *Tracker) prefetchTotals(totals []*StreamTotal) {
+	sum := 0
+	for _, total := range totals {
+		sum += total.ViewerCount + total.reportCount
+	}
+	t.prefetchedSum = sum
 }
 
 // sumNextStream moves the lowest name of change into the totals.
 func (t *Tracker) sumNextStream(change *reportChange) {
 	order := cmp.Compare(len(change.removed), len(change.added)) // decides if one of them is empty
 	if len(change.added) > 0 && len(change.removed) > 0 {
-		order = compareReports(change.added[0], change.removed[0])
+		order = strings.Compare(change.added[0].Stream, change.removed[0].Stream)
 	}
 	var name string
 	var total *StreamTotal
@@ -113,7 +128,7 @@ func (t *Tracker) sumNextStream(change *reportChange) {
 	if total.reportCount == 0 {
 		delete(t.streams.byName, name)
 	}
-	if next := t.streamSets.classifyTotal(total); next != previous {
+	if next := t.streamSets.classifyTotal(total); next != previous || total.reportCount == 0 {
 		t.streamSets.setMembership(name, next)
 	}
 }

@@ -21,6 +21,9 @@ const (
 	LeaseDuration = 3 * time.Second
 	// FirstLeaseDuration is longer, because the nodes must first find the new leader.
 	FirstLeaseDuration = 5 * time.Second
+	// MaxHeartbeatWait in the leader's queue leaves the answer a second of the node's timeout. A full queue would
+	// otherwise serve each heartbeat just as its node gives up.
+	MaxHeartbeatWait = 2 * time.Second
 	// overdueAge is the silence after which a relay gets no new slots and appears in no load sample.
 	overdueAge = 1750 * time.Millisecond
 	// MassSilenceLimit is how long leases are extended while most, but not all, nodes are overdue.
@@ -29,6 +32,8 @@ const (
 
 // Session is what the leader knows of one node's current incarnation.
 type Session struct {
+	load relayLoad // first, so that it has one cache line
+
 	// Reported is false until the first heartbeat of this term. The other exported fields describe the last one.
 	Reported bool
 	HeardAt  time.Duration
@@ -114,9 +119,11 @@ type Tracker struct {
 	// idle and settled describe the last PlanMaintenance.
 	idle, settled  bool
 	loads          loadIndex
+	sampleCount    uint64
 	assessment     healthscore.Assessment
 	headroomClaims headroomClaims
 	rangeLimiter   rangeLimiter
+	rangeSupport   rangeSupport
 
 	// hasPredecessor: a node has shown that the cluster has had another directory, or a later leader.
 	hasPredecessor bool
@@ -126,6 +133,7 @@ type Tracker struct {
 	hasNewRefusal, hasNothingToPlace bool
 	// reportChanges wait to be added to streams, oldest first.
 	reportChanges []reportChange
+	prefetchedSum int // only keeps the compiler from removing prefetchTotals
 
 	cues              CueBoard
 	ladderStreams     []string
@@ -135,7 +143,8 @@ type Tracker struct {
 	inputlessShows    map[int][]string     // by shard; replaced by PlanShows
 	eventSaver        eventSaver
 	deltas            deltaCache
-	nextCapacityIn    time.Duration
+	boots             []topology.Boot
+	queueDelay        time.Duration
 }
 
 // NewTracker returns a tracker for which every node that is alive has a new lease.
@@ -161,6 +170,9 @@ func (t *Tracker) GetStreamTotals() StreamTotals { return t.streams }
 func (t *Tracker) RecordHeartbeat(node *state.Node, revision uint64, report topology.Report, hasStreams bool, now time.Duration) {
 	session := t.openSession(node, now)
 	session.recordResumes(&report, now)
+	if !session.Reported || report.AcceptsEpochRanges != session.Report.AcceptsEpochRanges {
+		t.rangeSupport = rangeSupport{}
+	}
 	if hasStreams {
 		t.replaceStreams(session, report.Streams)
 		session.endedEpochs, session.storedEnds, session.hasStreams = report.EndedEpochs, report.StoredEnds, true
@@ -175,6 +187,7 @@ func (t *Tracker) RecordHeartbeat(node *state.Node, revision uint64, report topo
 	session.Clock.AddSample(report.WallTime, now)
 	report.Sealed = report.Sealed || session.Report.Sealed // heartbeats can be reordered
 	session.Reported, session.HeardAt, session.Revision, session.Report = true, now, revision, report
+	session.load = newRelayLoad(node.ID, &report)
 	session.leaseEnd, session.hasExited = now+LeaseDuration, nil
 }
 

@@ -195,20 +195,31 @@ func TestStreamRecordsAreBoundedAndNoEpochRepeats(t *testing.T) {
 	}
 }
 
-func TestUpgradeTimeAdvancesByAStepThatFits(t *testing.T) {
+func TestUpgradeTimeAdvancesByTheShareThatFits(t *testing.T) {
 	f, start := newFleet(6), time.Unix(1_800_000_000, 0)
-	step := start.Add(-time.Minute).UnixMilli()
+	oldest := start.Add(-time.Minute).UnixMilli()
+	startTimes := [...]int64{oldest, oldest + 1000, oldest + 2000, oldest + 3000, oldest + 43000}
 	for _, test := range []struct {
-		upgradeFree float64
-		expected    int64
-	}{{20, 0}, {30, step}} {
+		upgradeFree, queuedRate float64
+		grantedRate, expected   int64
+	}{
+		{upgradeFree: -50},
+		{upgradeFree: 50, queuedRate: 50},
+		{upgradeFree: 20, grantedRate: 10},
+		{upgradeFree: 20, expected: oldest + 400},
+		{upgradeFree: 100, expected: oldest + 2000},
+		{upgradeFree: 175, expected: oldest + 23000},
+	} {
 		f.report = topology.Report{
-			Deficit: 100, Refill: 50, UpgradeFree: test.upgradeFree, UpgradeStep: step,
+			Deficit: 400, Refill: 50, UpgradeFree: test.upgradeFree, QueuedRate: test.queuedRate,
+			UpgradeBacklog: &topology.UpgradeBacklog{
+				GrantedRate: test.grantedRate, WaitingRate: 100 - test.grantedRate, StartTimes: startTimes,
+			},
 			ClusterTime: start.Add(f.now).UnixMilli(),
 		}
 		f.runFor(time.Second, f.ids)
-		if got := f.tracker.SampleLoads("").UpgradedBefore; got != test.expected {
-			t.Fatalf("UpgradedBefore = %d with UpgradeFree %g, expected %d", got, test.upgradeFree, test.expected)
+		if got := f.tracker.SampleLoads("").UpgradedBefore; got < test.expected-20 || got > test.expected+20 {
+			t.Fatalf("UpgradedBefore = %d with %+v, expected %d", got, test, test.expected)
 		}
 	}
 }
@@ -272,4 +283,26 @@ func TestStreamCountsAFrozenRelaysViewersOnce(t *testing.T) {
 	requireCount("while it runs, and its report of streams is old", both, nil)
 	sendReport(0, 0, 0, true)
 	requireCount("after its next report of streams", both, nil)
+}
+
+func TestLeadersQueueDelayDoesNotCountAsSilence(t *testing.T) {
+	f := newFleet(6)
+	f.tracker.SetQueueDelay(2 * time.Second)
+	if f.runFor(6*time.Second, f.ids[1:]); !f.state.Nodes["r0"].Alive {
+		t.Fatal("a lease expired after 6 s, although heartbeats wait for 2 s")
+	}
+	if f.runFor(2*time.Second, f.ids[1:]); f.state.Nodes["r0"].Alive {
+		t.Fatal("a silent node is alive after 8 s")
+	}
+}
+
+func TestUnservedHeartbeatsKeepTheLease(t *testing.T) {
+	f := newFleet(6)
+	for range 5 {
+		f.tracker.RecordUnservedHeartbeat(f.state, "r0", f.now)
+		f.runFor(4*time.Second, f.ids[2:])
+	}
+	if !f.state.Nodes["r0"].Alive || f.state.Nodes["r1"].Alive {
+		t.Fatalf("%+v has sent heartbeats, and %+v none", f.state.Nodes["r0"], f.state.Nodes["r1"])
+	}
 }

@@ -5,12 +5,16 @@ package placement
 import (
 	"cmp"
 	"hash/fnv"
+	"math"
 	"slices"
 )
 
 // fallbackCount bounds how many cloud or edge relays hold group slots. Every edge connects to every holder, so
 // spreading slots over the whole fleet would make the connection count quadratic.
 const fallbackCount = 8
+
+// minImbalance is the difference in excess above which a move improves the balance, despite rounding.
+const minImbalance = 1.001
 
 // Condition is a relay's ability to hold slots.
 type Condition uint8
@@ -83,7 +87,9 @@ type planner struct {
 	domains map[string]string // by relay ID; see indexDomains
 	// excess is a relay's slot count less its share.
 	excess map[string]float64
-	moves  []Move
+	// lowestExcess is at most the excess of every pool member.
+	lowestExcess float64
+	moves        []Move
 }
 
 // PlanMoves returns the moves to commit. The holders of a group are always distinct. Repeated application reaches a
@@ -101,6 +107,7 @@ func PlanMoves(input Input) []Move {
 	p.selectPool()
 	p.indexDomains()
 	p.subtractShares()
+	p.findLowestExcess()
 	// Groups with no working holder use the expiry limit first.
 	p.visitSlots(func(group, index int) {
 		if p.relays[p.Groups[group][1-index]].Condition < Unconfirmed {
@@ -172,6 +179,13 @@ func (p *planner) subtractShares() {
 	}
 }
 
+func (p *planner) findLowestExcess() {
+	p.lowestExcess = math.Inf(1)
+	for _, relay := range p.pool {
+		p.lowestExcess = min(p.lowestExcess, p.excess[relay.ID])
+	}
+}
+
 // findSuccessor returns a usable pool member that is not in group, or "". It prefers one without a penalty, one outside
 // the failure domain of the other slot's holder, and then the one furthest below its share. Ties are broken by hash,
 // which spreads a relay's partners and so its failover load.
@@ -231,6 +245,9 @@ func (p *planner) rebalanceSlot(group, index int) {
 		return
 	}
 	inPool, limit := slices.Contains(p.pool, p.relays[holder]), &p.RebalanceLimit
+	if inPool && p.excess[holder]-p.lowestExcess <= minImbalance { // spares the search in a balanced cluster
+		return
+	}
 	// A stand-in may be full of viewers and reject every subscription, so a group that has no other holder cannot wait.
 	if !inPool && !slices.Contains(p.pool, p.relays[partner]) && p.ExpiryLimit > 0 {
 		limit = &p.ExpiryLimit
@@ -241,7 +258,7 @@ func (p *planner) rebalanceSlot(group, index int) {
 	successor := p.findSuccessor(group, index)
 	keepsSpread := p.countInDomain(successor, partner) <= p.countInDomain(holder, partner)
 	isAsSteady := !p.relays[successor].IsPenalized && p.countHotFaults(successor, group) <= p.countHotFaults(holder, group)
-	isImprovement := keepsSpread && isAsSteady && p.excess[holder]-p.excess[successor] > 1.001
+	isImprovement := keepsSpread && isAsSteady && p.excess[holder]-p.excess[successor] > minImbalance
 	if successor != "" && (!inPool || isImprovement) {
 		*limit--
 		p.moveSlot(group, index, successor)
@@ -255,6 +272,7 @@ func (p *planner) hasMoved(group int) bool {
 func (p *planner) moveSlot(group, index int, successor string) {
 	p.excess[p.Groups[group][index]]--
 	p.excess[successor]++
+	p.findLowestExcess()
 	p.Groups[group][index] = successor
 	p.moves = append(p.moves, Move{Group: group, Index: index, Holder: successor})
 }

@@ -18,8 +18,12 @@ const (
 	PathOpen       = "/node/v1/open"        // OpenRequest -> OpenReply; 410 if the token is revoked or invalid
 	PathDrain      = "/node/v1/drain"       // DrainRequest -> an empty object
 	PathCheckToken = "/node/v1/check-token" // OpenRequest -> TokenReply; it opens nothing
+	PathBatch      = "/node/v1/batch"       // Batch -> BatchReply; 404 from release 0001eadc
 	PathEnroll     = "/node/v1/enroll"      // EnrollRequest -> EnrollReply; the caller has no certificate yet
 )
+
+// PathExperience takes a relay's summary of its viewers' reports, in the format of package experience, at any replica.
+const PathExperience = "/node/v1/experience"
 
 // Heartbeat renews all of a node's leases, and asks for the changes of the view.
 type Heartbeat struct {
@@ -52,6 +56,8 @@ type Heartbeat struct {
 	CachedRevision uint64 `json:"cached_revision,omitempty"`
 	// HasStreams distinguishes an empty Report.Streams from an omitted one.
 	HasStreams bool `json:"has_streams,omitempty"`
+	// PackedStreams has some of Report.Streams, and replaces HasStreams; see Pack.
+	PackedStreams []byte `json:"packed_streams,omitempty"`
 	// VoucherRecipientIDs are the relays for which this relay lacks a voucher key.
 	VoucherRecipientIDs []string `json:"voucher_recipients,omitempty"`
 	// EnrollmentAuthority is that of auth.Keys.GetEnrollmentAuthority.
@@ -78,6 +84,8 @@ type HeartbeatReply struct {
 	Revision    uint64 `json:"revision"`
 	// Term is the leader's Raft term, or 0 up to release 547cd82.
 	Term uint64 `json:"term,omitempty"`
+	// AcceptsPackedStreams: every replica reads Heartbeat.PackedStreams.
+	AcceptsPackedStreams bool `json:"packs,omitempty"`
 	// WallTime, for an origin, is the median of the cluster's wall clocks in Unix milliseconds, or 0 up to release 547cd82.
 	WallTime int64 `json:"wall_time,omitempty"`
 	// IsAdopting: a restored directory has yet to commit Heartbeat.PreviousStreams, which its next leader would lack.
@@ -111,18 +119,19 @@ type HeartbeatReply struct {
 
 // Loads is the wire form of topology.Loads. Rates are rounded down.
 type Loads struct {
-	NodeIDs        []string      `json:"nodes"`
-	Rates          [][4]int64    `json:"rates"` // Free, ReserveFree, Spare and Refill, by index of NodeIDs
-	QueuedRate     int64         `json:"queued"`
-	ReserveUsed    int64         `json:"reserve_used,omitempty"`
-	Refill         int64         `json:"refill,omitempty"`
-	ClusterTime    int64         `json:"cluster_time,omitempty"`    // Unix milliseconds
-	UpgradedBefore int64         `json:"upgraded_before,omitempty"` // likewise
-	FreeCloudCount int           `json:"free_cloud,omitempty"`
-	NextCapacityIn time.Duration `json:"next_capacity"`
+	NodeIDs        []string   `json:"nodes"`
+	Rates          [][4]int64 `json:"rates"` // Free, ReserveFree, Spare and Refill, by index of NodeIDs
+	QueuedRate     int64      `json:"queued"`
+	ReserveUsed    int64      `json:"reserve_used,omitempty"`
+	Refill         int64      `json:"refill,omitempty"`
+	ClusterTime    int64      `json:"cluster_time,omitempty"`    // Unix milliseconds
+	UpgradedBefore int64      `json:"upgraded_before,omitempty"` // likewise
+	FreeCloudCount int        `json:"free_cloud,omitempty"`
 
 	// ServedWaits has Report.ServedWait in whole seconds, rounded up, by index of NodeIDs. It is absent if all are 0.
 	ServedWaits []int `json:"served_waits,omitempty"`
+
+	Queue topology.QueueHint `json:"queue,omitzero"`
 
 	CDN topology.CDNHint `json:"cdn,omitzero"`
 
@@ -134,7 +143,7 @@ type Loads struct {
 func (l *Loads) Expand(receivedAt time.Time) *topology.Loads {
 	loads := &topology.Loads{
 		Relays:     make([]topology.RelayLoad, min(len(l.NodeIDs), len(l.Rates))),
-		QueuedRate: float64(l.QueuedRate), FreeCloudCount: l.FreeCloudCount, NextCapacityIn: l.NextCapacityIn, ReceivedAt: receivedAt,
+		QueuedRate: float64(l.QueuedRate), FreeCloudCount: l.FreeCloudCount, Queue: l.Queue, ReceivedAt: receivedAt,
 		ReserveUsed: float64(l.ReserveUsed), Refill: float64(l.Refill), CDN: l.CDN, SiteLink: l.SiteLink,
 		Health: l.Health,
 	}

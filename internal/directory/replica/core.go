@@ -28,6 +28,9 @@ const (
 // ErrNotLeader means that the request had no effect, because this replica is not the leader of the expected term.
 var ErrNotLeader = errors.New("this replica is not the leader")
 
+// ErrSnapshotPending is a result of Host.EncodeSnapshot.
+var ErrSnapshotPending = errors.New("the snapshot is still being encoded")
+
 // Config describes one replica.
 type Config struct {
 	ID           uint8 // from 1 to ReplicaCount
@@ -47,7 +50,8 @@ type Host interface {
 	Send(envelope Envelope)
 	// Apply executes one committed proposal.
 	Apply(data []byte) error
-	// EncodeSnapshot returns the state after all applied proposals.
+	// EncodeSnapshot returns the state after all applied proposals. It may return ErrSnapshotPending instead. Each
+	// Flush then calls it again, until it returns the state as of the first call.
 	EncodeSnapshot() ([]byte, error)
 	// RestoreSnapshot replaces the state. Empty data is the initial state.
 	RestoreSnapshot(data []byte) error
@@ -80,6 +84,7 @@ type Core struct {
 	restored      bool
 	applied       Position
 	snapshotIndex uint64
+	encodingIndex uint64 // of the pending snapshot, or 0
 	silentTicks   int
 	campaignTicks int // the value of silentTicks at which to campaign
 }
@@ -119,12 +124,17 @@ func (c *Core) Status() Status {
 	}
 }
 
-// Propose appends data to the log if this replica is leading in term. Success does not imply a commit.
-func (c *Core) Propose(term uint64, data []byte) error {
+// Propose appends proposals to the log if this replica is leading in term. Success does not imply a commit. One call
+// sends each follower one message.
+func (c *Core) Propose(term uint64, proposals ...[]byte) error {
 	if status := c.Status(); !status.Leading || status.Term != term {
 		return ErrNotLeader
 	}
-	return c.node.Propose(data)
+	message := &raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(uint64(c.config.ID))}
+	for _, data := range proposals {
+		message.Entries = append(message.Entries, &raftpb.Entry{Data: data})
+	}
+	return c.node.Step(message)
 }
 
 // RequestRead asks a quorum to confirm leadership, after which Flush calls Host.ConfirmRead(id).

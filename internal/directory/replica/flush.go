@@ -165,21 +165,31 @@ func (c *Core) restoreSnapshot(host Host, snapshot *raftpb.Snapshot) error {
 
 // compactLog takes a snapshot when one is due. Memory retains a quarter of an interval more, for slow followers.
 func (c *Core) compactLog(host Host) error {
-	if c.applied.Index < c.snapshotIndex+c.config.SnapshotInterval {
+	if c.encodingIndex == 0 && c.applied.Index >= c.snapshotIndex+c.config.SnapshotInterval {
+		c.encodingIndex = c.applied.Index
+	}
+	index := c.encodingIndex
+	if index == 0 {
 		return nil
 	}
 	data, err := host.EncodeSnapshot()
-	if err != nil {
-		return fmt.Errorf("encode snapshot %d: %w", c.applied.Index, err)
+	if errors.Is(err, ErrSnapshotPending) {
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("encode snapshot %d: %w", index, err)
 	}
-	snapshot, err := c.log.CreateSnapshot(c.applied.Index, makeConfState(c.config.ReplicaCount), data)
+	c.encodingIndex = 0
+	if index <= c.snapshotIndex { // the leader has sent a later one meanwhile
+		return nil
+	}
+	snapshot, err := c.log.CreateSnapshot(index, makeConfState(c.config.ReplicaCount), data)
 	if err != nil {
 		return err
 	}
 	if err := host.Persist(Update{Snapshot: snapshot, KeepTail: true}); err != nil {
 		return err
 	}
-	c.snapshotIndex = c.applied.Index
+	c.snapshotIndex = index
 	if err := c.log.Compact(c.snapshotIndex - c.config.SnapshotInterval/4); !errors.Is(err, raft.ErrCompacted) {
 		return err
 	}

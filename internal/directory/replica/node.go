@@ -28,16 +28,17 @@ var ErrOutcomeUnknown = errors.New("leadership ended before the proposal was com
 type StateMachine interface {
 	// Apply executes a command and returns the result for its proposer. An error stops the replica.
 	Apply(command []byte) (any, error)
-	EncodeSnapshot() ([]byte, error)
+	// CaptureSnapshot returns a function that encodes the present state. Another goroutine calls it.
+	CaptureSnapshot() func() ([]byte, error)
 	// RestoreSnapshot replaces the state. Empty data is the initial state.
 	RestoreSnapshot(data []byte) error
 }
 
-// request is a proposal, or a read barrier if command is nil.
+// request has proposals, or is a read barrier if commands is nil.
 type request struct {
-	term    uint64
-	command []byte
-	done    chan outcome
+	term     uint64
+	commands [][]byte
+	done     chan outcome // receives one for each command, in their order unless there is an error
 }
 
 type outcome struct {
@@ -105,10 +106,10 @@ func (n *Node) Receive(envelope Envelope) {
 	}
 }
 
-// Propose commits command if this replica is leading in term, and returns the result of StateMachine.Apply. After any
-// error but ErrNotLeader the command may still be committed.
-func (n *Node) Propose(ctx context.Context, term uint64, command []byte) (any, error) {
-	return n.submitRequest(ctx, request{term: term, command: command})
+// Propose commits commands, of which there must be some, if this replica is leading in term. It returns the results of
+// StateMachine.Apply. After any error but ErrNotLeader the commands may still be committed.
+func (n *Node) Propose(ctx context.Context, term uint64, commands [][]byte) ([]any, error) {
+	return n.submitRequest(ctx, request{term: term, commands: commands})
 }
 
 // ConfirmLeadership returns nil when the state machine includes everything committed before the call.
@@ -117,19 +118,23 @@ func (n *Node) ConfirmLeadership(ctx context.Context) error {
 	return err
 }
 
-func (n *Node) submitRequest(ctx context.Context, request request) (any, error) {
-	request.done = make(chan outcome, 1)
-	for queue := n.requests; ; queue = nil {
+func (n *Node) submitRequest(ctx context.Context, request request) (results []any, err error) {
+	request.done = make(chan outcome, max(len(request.commands), 1))
+	for queue := n.requests; len(results) < cap(request.done); queue = nil {
 		select {
 		case queue <- request:
 		case outcome := <-request.done:
-			return outcome.result, outcome.err
+			if outcome.err != nil {
+				return nil, outcome.err
+			}
+			results = append(results, outcome.result)
 		case <-n.stopped:
 			return nil, ErrOutcomeUnknown
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
 	}
+	return results, nil
 }
 
 // Run drives the replica until ctx ends (nil) or the disk or state machine fails. It calls onChange from its own
@@ -166,11 +171,12 @@ func (n *Node) Run(ctx context.Context, onChange func(Status)) error {
 			n.core.TransferLeadership(id)
 		case <-nextBatch.C:
 			requests = n.requests
-		case request := <-requests:
-			n.startRequest(request)
+		case first := <-requests:
+			batch := []request{first}
 			for range len(requests) {
-				n.startRequest(<-requests)
+				batch = append(batch, <-requests)
 			}
+			n.startRequests(batch)
 			requests = nil
 			nextBatch.Reset(batchInterval)
 		}
@@ -180,20 +186,26 @@ func (n *Node) Run(ctx context.Context, onChange func(Status)) error {
 	}
 }
 
-func (n *Node) startRequest(request request) {
-	id := rand.Uint64()
-	data := binary.BigEndian.AppendUint64(make([]byte, 0, requestIDSize+len(request.command)), id)
-	var err error
-	if request.command == nil {
-		err = n.core.RequestRead(data)
-	} else {
-		err = n.core.Propose(request.term, append(data, request.command...))
+// startRequests makes one proposal of all commands in batch.
+func (n *Node) startRequests(batch []request) {
+	term := n.core.Status().Term
+	var proposals [][]byte
+	for _, request := range batch {
+		switch {
+		case request.commands == nil:
+			id := n.host.addWaiter(request.done, nil)
+			n.host.failRequests(n.core.RequestRead(id), id)
+		case request.term != term:
+			request.done <- outcome{err: ErrNotLeader}
+		default:
+			for _, command := range request.commands {
+				proposals = append(proposals, n.host.addWaiter(request.done, command))
+			}
+		}
 	}
-	if err != nil {
-		request.done <- outcome{err: err}
-		return
+	if len(proposals) > 0 {
+		n.host.failRequests(n.core.Propose(term, proposals...), proposals...)
 	}
-	n.host.waiters[id] = request.done
 }
 
 // nodeHost implements Host. Each entry starts with a random request ID that leads back to its waiter.
@@ -202,6 +214,49 @@ type nodeHost struct {
 	StateMachine
 	send    func(Envelope)
 	waiters map[uint64]chan outcome
+	// snapshots receives the result of the encoding that is in progress. It is nil if there is none.
+	snapshots chan encodedSnapshot
+}
+
+type encodedSnapshot struct {
+	data []byte
+	err  error
+}
+
+// EncodeSnapshot works in the background, since Raft would otherwise stand still for most of an election timeout.
+func (h *nodeHost) EncodeSnapshot() ([]byte, error) {
+	if h.snapshots == nil {
+		encode, snapshots := h.CaptureSnapshot(), make(chan encodedSnapshot, 1)
+		h.snapshots = snapshots
+		go func() {
+			data, err := encode()
+			snapshots <- encodedSnapshot{data, err}
+		}()
+	}
+	select {
+	case snapshot := <-h.snapshots:
+		h.snapshots = nil
+		return snapshot.data, snapshot.err
+	default:
+		return nil, ErrSnapshotPending
+	}
+}
+
+// addWaiter returns command behind a new request ID, whose outcome done will receive.
+func (h *nodeHost) addWaiter(done chan outcome, command []byte) []byte {
+	id := rand.Uint64()
+	h.waiters[id] = done
+	return append(binary.BigEndian.AppendUint64(make([]byte, 0, requestIDSize+len(command)), id), command...)
+}
+
+// failRequests gives err, unless it is nil, to the waiters of entries from addWaiter.
+func (h *nodeHost) failRequests(err error, entries ...[]byte) {
+	if err == nil {
+		return
+	}
+	for _, entry := range entries {
+		h.completeRequest(binary.BigEndian.Uint64(entry), outcome{err: err})
+	}
 }
 
 func (h *nodeHost) Send(envelope Envelope) { h.send(envelope) }

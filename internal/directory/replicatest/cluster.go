@@ -49,6 +49,9 @@ type Member struct {
 	id            uint8
 	disk, backup  replica.Update
 	failNextWrite bool
+	// pendingSnapshot is the result of the encoding that encodingCore has started, if that is still Core.
+	pendingSnapshot []byte
+	encodingCore    *replica.Core
 }
 
 type packet struct {
@@ -266,6 +269,22 @@ func (h memberHost) Persist(update replica.Update) error {
 	}
 	h.member.disk = MergeUpdate(h.member.disk, update)
 	return nil
+}
+
+// EncodeSnapshot takes a random number of calls.
+func (h memberHost) EncodeSnapshot() (_ []byte, err error) {
+	member := h.member
+	if member.encodingCore != member.Core {
+		member.encodingCore = member.Core
+		if member.pendingSnapshot, err = member.Application.EncodeSnapshot(); err != nil {
+			return nil, err
+		}
+	}
+	if member.cluster.Random.IntN(10) != 0 {
+		return nil, replica.ErrSnapshotPending
+	}
+	member.encodingCore = nil
+	return member.pendingSnapshot, nil
 }
 
 // MergeUpdate returns the contents of disk after update. It modifies no slice in place, so a copy of a disk is a backup.

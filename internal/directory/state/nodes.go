@@ -21,6 +21,8 @@ func (s *State) validateNode(node topology.Node) error {
 		return fmt.Errorf("id %q and address %q must not be empty", node.ID, node.Address)
 	case max(len(node.ID), len(node.Address), len(node.Region), len(node.PublicURL), len(node.ResumeURL)) > maxTextLength:
 		return fmt.Errorf("id, address, region, public URL and resume URL are limited to %d bytes each", maxTextLength)
+	case len(node.Rack) > maxTextLength:
+		return fmt.Errorf("rack has %d bytes, and the limit is %d", len(node.Rack), maxTextLength)
 	case !isRelay && node.Role != topology.RoleOrigin:
 		return fmt.Errorf("role %q is not relay or origin", node.Role)
 	case isRelay && node.Tier != topology.TierCentral && node.Tier != topology.TierCloud && node.Tier != topology.TierEdge:

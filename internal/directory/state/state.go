@@ -3,7 +3,6 @@
 package state
 
 import (
-	"encoding/json"
 	"fmt"
 	"time"
 
@@ -176,23 +175,4 @@ func New() *State {
 		}
 	}
 	return s
-}
-
-// EncodeSnapshot returns a canonical encoding of s.
-func (s *State) EncodeSnapshot() ([]byte, error) { return json.Marshal(s) }
-
-// DecodeSnapshot is the inverse of EncodeSnapshot. Empty data gives the state of a new cluster.
-func DecodeSnapshot(data []byte) (*State, error) {
-	s := New()
-	if len(data) == 0 {
-		return s, nil
-	}
-	if err := json.Unmarshal(data, s); err != nil {
-		return nil, err
-	}
-	if s.Policy.Playback == "" { // the next snapshot would omit it, and so make it public
-		return nil, fmt.Errorf("the snapshot's policy.playback is empty, expected %q or %q", topology.PlaybackPublic, topology.PlaybackToken)
-	}
-	s.orderDeletions()
-	return s, checkVersion("snapshot", s.Version)
 }

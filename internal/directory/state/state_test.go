@@ -157,7 +157,48 @@ func FuzzApply(f *testing.F) {
 		if second, _ := restored.EncodeSnapshot(); !bytes.Equal(first, second) {
 			t.Fatal("the restored state has a different snapshot")
 		}
+		captured, err := s.CaptureSnapshot()()
+		if err != nil || !s.HasVersion(state.Version4) && !bytes.Equal(first, captured) {
+			t.Fatalf("the captured snapshot differs, with error %v", err)
+		}
 	})
+}
+
+func TestCapturedSnapshotHasNoLaterChange(t *testing.T) {
+	for _, version := range []int{state.Version3, state.Version4} {
+		s := newState()
+		s.Apply(state.Command{Upgrade: version})
+		s.Apply(state.Command{Identify: &state.Identity{ClusterID: "cluster", DirectoryID: "directory"}})
+		runShow := func(stream string, bootID uint64) {
+			started := state.Event{Type: state.EventStarted, Stream: stream, Show: 1, Epoch: 1}
+			changes := []state.ShowChange{{Event: started}}
+			for _, command := range []state.Command{
+				makeActivation("c0", topology.TierCentral, bootID, bootID-1),
+				{Open: &state.Open{Stream: stream, NamesShow: true}},
+				{UpdateShows: &state.ShowUpdate{Changes: changes, Receivers: []string{"shop"}}},
+				{DeleteRecordings: &stream},
+			} {
+				if err := s.Apply(command).Err; err != nil {
+					t.Fatal(err)
+				}
+			}
+		}
+		runShow("before", 1)
+		expected, _ := s.EncodeSnapshot()
+		encode := s.CaptureSnapshot()
+		runShow("after", 2)
+		data, err := encode()
+		if isJSON := bytes.HasPrefix(data, []byte("{")); err != nil || isJSON != (version == state.Version3) {
+			t.Fatalf("version %d: the snapshot starts with %.2q, error %v", version, data, err)
+		}
+		restored, err := state.DecodeSnapshot(data)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if actual, _ := restored.EncodeSnapshot(); !bytes.Equal(actual, expected) {
+			t.Errorf("version %d: got %s, expected %s", version, actual, expected)
+		}
+	}
 }
 
 // FuzzDecodeSnapshot checks that the encoding of any accepted snapshot is canonical.
@@ -218,6 +259,18 @@ func TestRelaySettingOnlyTightensPlaybackPolicy(t *testing.T) {
 		commandErr := s.Apply(step.command).Err
 		if view, err = s.ComputeDelta(base).ApplyTo(view); err != nil || !errors.Is(commandErr, step.expectedError) || view.Policy.Playback != step.expected {
 			t.Fatalf("step %d: errors %v and %v, view %+v; expected error %v and playback %q", index, commandErr, err, view, step.expectedError, step.expected)
+		}
+	}
+}
+
+// A relay sets its rack by default, and a replica of release 0001eadc stops at an unknown field.
+func TestActivationWithARackWaitsForEveryReplica(t *testing.T) {
+	s, command := newState(), makeActivation("edge", topology.TierEdge, 1, 0)
+	command.Activate.Node.Rack = "10.0.0.7"
+	for _, version := range []int{state.Version3, state.Version4} {
+		s.Apply(state.Command{Upgrade: version})
+		if err := s.CheckVersion(command); errors.Is(err, state.ErrUnavailable) != (version == state.Version3) {
+			t.Errorf("version %d: error %v", version, err)
 		}
 	}
 }

@@ -35,6 +35,8 @@ func (s *State) CheckVersion(command Command) error {
 // getRequiredVersion returns the lowest version that has every field of c, other than Upgrade.
 func (c Command) getRequiredVersion() int {
 	switch {
+	case c.Activate != nil && (c.Activate.Node.HasFFmpeg || c.Activate.Node.Rack != ""):
+		return Version4
 	case c.ChangePolicy != nil && c.ChangePolicy.Reserve != nil:
 		return Version4
 	case c.Open != nil && c.Open.EpochCount != 0, c.OrderRecording != nil:

@@ -21,9 +21,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/vokalo-live/vokalo/client/admin"
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/config"
-	"github.com/vokalo-live/vokalo/internal/directory/admin"
 	"github.com/vokalo-live/vokalo/internal/directory/autoscale/provider"
 	"github.com/vokalo-live/vokalo/internal/lab/cluster/network"
 	"github.com/vokalo-live/vokalo/internal/lab/scenario"
@@ -56,7 +56,7 @@ type Options struct {
 	// LogDirectory receives one log per node; empty means a temporary one.
 	LogDirectory string
 	// LowerRelayPriority runs edges and cloud relays at nice 15, so that on a saturated
-	// machine their hundreds of threads do not starve the load workers and the directory.
+	// machine their hundreds of threads do not starve the load workers and the directory. It applies to one host only.
 	LowerRelayPriority bool
 	// RaiseNodePriority runs every node at nice -10 if this process may do that. Browsers and encoders on the same
 	// cores then do not take the CPU by which a relay sets its limits.

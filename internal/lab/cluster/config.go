@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -155,12 +156,16 @@ func (c *Cluster) isOversubscribed() bool {
 	return count > runtime.NumCPU()
 }
 
-// getPriorityPrefix returns the command that starts a node of tier. Only a program sets the priority before the first thread exists.
+// getPriorityPrefix returns the command that starts a process of tier. Only a program sets the priority before the first thread exists.
 func (c *Cluster) getPriorityPrefix(tier scenario.Tier) []string {
 	switch {
-	case c.RaiseNodePriority: // without the privilege, nice only warns
+	case c.RaiseNodePriority && !tier.IsClient(): // without the privilege, nice only warns
 		return []string{"nice", "-n", "-10"}
-	case !c.LowerRelayPriority || tier == scenario.TierDirectory:
+	case len(c.Layout.Hosts) > 1 && !c.isOversubscribed():
+		// The launcher forwards the host's packets, and so comes first. Clients that ranked above the relays would take
+		// their CPU with every reconnect, which no remote client can; see journal/starved-hosts.md.
+		return []string{"nice", "-n", "10"}
+	case tier.IsClient(), !c.LowerRelayPriority, tier == scenario.TierDirectory:
 		return nil
 	case c.isOversubscribed(): // a batch thread that wakes preempts no other
 		return []string{"chrt", "--batch", "0", "nice", "-n", "15"}
@@ -168,6 +173,12 @@ func (c *Cluster) getPriorityPrefix(tier scenario.Tier) []string {
 		return []string{"nice", "-n", "15"}
 	}
 	return nil
+}
+
+// NewClientCommand is NewCommand for a process of simulated clients.
+func (c *Cluster) NewClientCommand(arguments ...string) *exec.Cmd {
+	arguments = append(c.getPriorityPrefix(scenario.TierViewer), arguments...)
+	return c.NewCommand(arguments[0], arguments[1:]...)
 }
 
 // buildConfig sets only what the topology says; everything else keeps its default.

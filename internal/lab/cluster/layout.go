@@ -57,17 +57,17 @@ func NewLayout(s *scenario.Scenario, hosts []Host) (*Layout, error) {
 		}
 	}
 	viewerHosts := layout.ListHosts(scenario.TierViewer)
-	edgeCount := len(s.ListEdges())
+	edgePositions := listEdgePositions(s)
 	linkCounts := make([]int, len(hosts))
 	for index, spec := range specs {
 		candidates := layout.ListHosts(spec.Tier)
 		hostIndex := candidates[index%len(candidates)]
 		if spec.Tier == scenario.TierEdge {
 			edgeIndex := len(layout.ViewerHosts)
-			hostIndex = candidates[edgeIndex*len(candidates)/edgeCount]
+			hostIndex = candidates[int(edgePositions[edgeIndex]*float64(len(candidates)))]
 			viewerHost := hostIndex
 			if !hosts[hostIndex].RunsTier(scenario.TierViewer) {
-				viewerHost = viewerHosts[edgeIndex*len(viewerHosts)/edgeCount]
+				viewerHost = viewerHosts[int(edgePositions[edgeIndex]*float64(len(viewerHosts)))]
 			}
 			layout.ViewerHosts = append(layout.ViewerHosts, viewerHost)
 		}
@@ -80,6 +80,40 @@ func NewLayout(s *scenario.Scenario, hosts []Host) (*Layout, error) {
 		}
 	}
 	return layout, nil
+}
+
+// listEdgePositions returns, from 0 to 1, the middle of each edge's part of the hosts' work. Half of that work is the
+// edges' own, and half that of the viewers that dial them first.
+func listEdgePositions(s *scenario.Scenario) []float64 {
+	edges := s.ListEdges()
+	audiences, totalAudience := make([]float64, len(edges)), 0.0
+	addAudience := func(viewers scenario.Curve, regionWeights map[string]float64) {
+		weights, totalWeight := make([]float64, len(edges)), 0.0
+		for index, edge := range edges {
+			weight, isSet := regionWeights[edge.Region]
+			if !isSet {
+				weight = 1
+			}
+			weights[index], totalWeight = weight, totalWeight+weight
+		}
+		for index, weight := range weights {
+			audience := viewers.FindPeak() * weight / totalWeight
+			audiences[index], totalAudience = audiences[index]+audience, totalAudience+audience
+		}
+	}
+	addAudience(scenario.Curve{{0, 1}}, nil) // a scenario may have no viewers
+	for _, channel := range s.Channels {
+		addAudience(channel.Viewers, channel.RegionWeights)
+	}
+	if s.LongTail != nil {
+		addAudience(s.LongTail.Viewers, nil)
+	}
+	positions, start := make([]float64, len(edges)), 0.0
+	for index, audience := range audiences {
+		share := (1/float64(len(edges)) + audience/totalAudience) / 2
+		positions[index], start = start+share/2, start+share
+	}
+	return positions
 }
 
 // ListHosts returns the indexes of the hosts that run tier.

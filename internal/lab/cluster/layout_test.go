@@ -52,6 +52,23 @@ func TestLayoutSeparatesHallsAndColocatesViewersWithTheirEdges(t *testing.T) {
 	}
 }
 
+func TestLayoutGivesAHostFewerEdgesOfARegionWithMoreViewers(t *testing.T) {
+	s := loadScenario(t, "full-scale")
+	layout, err := NewLayout(s, make([]Host, 100))
+	if err != nil {
+		t.Fatal(err)
+	}
+	hostsByRegion := map[string][]int{}
+	for index, edge := range s.ListEdges() {
+		hostsByRegion[edge.Region] = append(hostsByRegion[edge.Region], layout.ViewerHosts[index])
+	}
+	// Both regions have 32 edges, and r09 has twice the sale's viewers.
+	busyCount, usualCount := len(slices.Compact(hostsByRegion["r09"])), len(slices.Compact(hostsByRegion["r10"]))
+	if busyCount <= usualCount {
+		t.Errorf("r09 spans %d hosts and r10 %d, expected more for r09", busyCount, usualCount)
+	}
+}
+
 func TestLayoutSendsViewersToClientHosts(t *testing.T) {
 	nodeHost := newHost(scenario.TierDirectory, scenario.TierOrigin, scenario.TierRelay)
 	clientHost := newHost(scenario.TierViewer, scenario.TierBroadcaster)

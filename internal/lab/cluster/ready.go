@@ -7,7 +7,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/directory/admin"
+	"github.com/vokalo-live/vokalo/client/admin"
 	"github.com/vokalo-live/vokalo/internal/lab/scenario"
 )
 

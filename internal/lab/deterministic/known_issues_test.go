@@ -72,11 +72,6 @@ var knownIssues = map[string]knownIssue{
   - {at_s: 20, action: kill, target: {tier: origin, hall: a}, restart_after_s: 0.1}
   - {at_s: 20.3, action: kill, target: {tier: origin, hall: b}, restart_after_s: 0.1}`,
 	},
-	"HLS players on a link at a tenth": {
-		edgeMbps: 80, centralMbps: 250, firstSeed: 10, audience: "[[0, 0], [8, 1200]]",
-		keys: `viewers: {players: {segments: 0.6, hls_steering: 0.4}}
-faults: [{at_s: 20, action: throttle, target: {tier: edge, select: most_viewers}, factor: 0.1, for_s: 15, max_missed: 3}]`,
-	},
 }
 
 const steeredPlayers = "viewers: {players: {segments: 0, hls_steering: 1}}"
@@ -108,6 +103,22 @@ func TestHLSPlayersThatFillColdEdgesMissNothing(t *testing.T) {
 	}
 	if result := surge.runSeed(t, 1); !result.Report.Passed || len(result.BrokenInvariants) > 0 {
 		t.Errorf("violations = %v and broken invariants = %v, expected none", result.Report.Violations, result.BrokenInvariants)
+	}
+}
+
+func TestLinkAtATenthKeepsHLSPlayersWithinTheirAllowance(t *testing.T) {
+	slowLink := knownIssue{
+		edgeMbps: 80, centralMbps: 250, audience: "[[0, 0], [8, 1200]]",
+		keys: `viewers: {players: {segments: 0.6, hls_steering: 0.4}}
+faults: [{at_s: 20, action: throttle, target: {tier: edge, select: most_viewers}, factor: 0.1, for_s: 15, max_missed: 3}]`,
+	}
+	for seed := int64(10); seed < 10+knownIssueSeedCount; seed++ {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			if symptom := slowLink.findSymptom(t, seed); symptom != "" {
+				t.Errorf("the run had %s beyond the allowance, expected none", symptom)
+			}
+		})
 	}
 }
 

@@ -77,7 +77,7 @@ func (t *term) runMaintenance() {
 		command = state.Command{Identify: &identity}
 	} else if t.isServing() {
 		if t.autoscaler != nil {
-			t.tracker.SetNextCapacityIn(t.autoscaler.planner.Status().GetNextCapacityIn())
+			t.tracker.SetBooting(t.autoscaler.planner.Status().Booting)
 		}
 		maintenance := t.tracker.PlanMaintenance(t.state, t.getElapsed())
 		t.tracker.SumReports()

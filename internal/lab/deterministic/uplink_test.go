@@ -40,7 +40,6 @@ func runOnUplink(t *testing.T, player string, joinSecond int, classKeys, faults 
 	return result.Report, result.Report.Metrics.Goodput[0] * s.GetMeanKbps()
 }
 
-// This is a known issue: such a player reads the multivariant playlist once.
 func TestHLSPlayerThatJoinsALowLadderIsUpgraded(t *testing.T) {
 	t.Parallel()
 	report, kbps := runOnUplink(t, "hls_plain", 1, "rtt_ms: 180, mbps: 8", "")
@@ -48,7 +47,7 @@ func TestHLSPlayerThatJoinsALowLadderIsUpgraded(t *testing.T) {
 		t.Fatalf("the run has violations: %+v", report.Examples)
 	}
 	if kbps < 2500 {
-		t.Skipf("expected failure: viewers end at %.0f of 2560 kbit/s", kbps)
+		t.Errorf("viewers end at %.0f of 2560 kbit/s", kbps)
 	}
 }
 
@@ -61,8 +60,7 @@ func TestEveryPlayerFollowsItsBroadcastersLadder(t *testing.T) {
 	}{
 		"drop":            {"rtt_ms: 60, mbps: 3.6", "", 1, 1200},
 		"drop and return": {"rtt_ms: 60, mbps: 20", throttle, 1, 2560},
-		// An HLS player knows only the renditions that were on air when it joined.
-		"low start": {"rtt_ms: 180, mbps: 2.5", "", 20, 1200},
+		"low start":       {"rtt_ms: 180, mbps: 2.5", "", 20, 1200},
 	} {
 		for _, player := range []string{"segments", "parts", "hls_plain", "hls_steering", "hls_low_latency"} {
 			t.Run(name+"/"+player, func(t *testing.T) {

@@ -77,6 +77,9 @@ type Stream struct {
 
 // Conn is one connection. It is not safe for concurrent use.
 type Conn struct {
+	// HeadCache is optional, and may be shared.
+	HeadCache *HeadCache
+
 	framer  *http2.Framer
 	encoder *requestEncoder
 	// streams lists the open streams by ID.

@@ -22,6 +22,8 @@ type receiver struct {
 	data http2.FrameHeader
 
 	decoder *hpack.Decoder
+	// hasEmptyTable is true if the latest block has set the size of the decoder's table to 0.
+	hasEmptyTable bool
 	// head and endsStream describe the header block being decoded.
 	head       Head
 	endsStream bool
@@ -89,9 +91,18 @@ func (c *Conn) handleFrame(frame http2.Frame) error {
 	case *http2.HeadersFrame:
 		c.head = Head{}
 		c.endsStream = frame.StreamEnded()
-		return c.decodeFragment(frame.StreamID, frame.HeaderBlockFragment(), frame.HeadersEnded())
+		if !frame.HeadersEnded() {
+			return c.decodeFragment(frame.HeaderBlockFragment(), false)
+		} else if err := c.decodeBlock(frame.HeaderBlockFragment()); err != nil {
+			return err
+		}
+		return c.deliverHead(frame.StreamID)
 	case *http2.ContinuationFrame:
-		return c.decodeFragment(frame.StreamID, frame.HeaderBlockFragment(), frame.HeadersEnded())
+		err := c.decodeFragment(frame.HeaderBlockFragment(), frame.HeadersEnded())
+		if err != nil || !frame.HeadersEnded() {
+			return err
+		}
+		return c.deliverHead(frame.StreamID)
 	case *http2.RSTStreamFrame:
 		if stream := c.findStream(frame.StreamID); c.removeStream(stream) {
 			stream.handler.HandleReset(convertResetCode(frame.ErrCode))
@@ -125,7 +136,7 @@ func convertResetCode(code http2.ErrCode) error {
 func (c *Conn) addField(field hpack.HeaderField) {
 	switch field.Name {
 	case ":status":
-		c.head.Status, _ = strconv.Atoi(field.Value) // decodeFragment rejects 0
+		c.head.Status, _ = strconv.Atoi(field.Value) // deliverHead rejects 0
 	case "location":
 		c.head.Location = field.Value
 	case "retry-after":
@@ -136,13 +147,16 @@ func (c *Conn) addField(field hpack.HeaderField) {
 }
 
 // decodeFragment also decodes the header blocks of cancelled streams, which may change the dynamic table.
-func (c *Conn) decodeFragment(streamID uint32, fragment []byte, isLast bool) error {
+func (c *Conn) decodeFragment(fragment []byte, isLast bool) error {
+	c.hasEmptyTable = false
 	if _, err := c.decoder.Write(fragment); err != nil || !isLast {
 		return err
 	}
-	if err := c.decoder.Close(); err != nil {
-		return err
-	}
+	return c.decoder.Close()
+}
+
+// deliverHead passes on c.head, which is complete.
+func (c *Conn) deliverHead(streamID uint32) error {
 	stream := c.findStream(streamID)
 	if stream == nil {
 		return nil

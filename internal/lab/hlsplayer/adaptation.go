@@ -75,9 +75,10 @@ func (p *Player) switchLevel(now time.Duration) bool {
 	return true
 }
 
-// followPartPolicy must be called between segments.
+// followPartPolicy must be called between segments. A player below its highest level takes whole ones.
 func (p *Player) followPartPolicy() {
-	if p.path.ignoresParts = p.config.MayGiveUpParts && !p.path.partPolicy.IsSuitable(); p.path.ignoresParts {
+	isSuitable := p.path.partPolicy.IsSuitable() && p.path.levelIndex == len(p.path.bandwidths)-1
+	if p.path.ignoresParts = p.config.MayGiveUpParts && !isSuitable; p.path.ignoresParts {
 		p.playlist = p.playlist.removeParts()
 	}
 }
@@ -125,6 +126,9 @@ func (p *Player) measureLoad(media download, kind requestKind, duration time.Dur
 		path.partPolicy.RecordPart(duration.Seconds(), loadTime.Seconds())
 	} else {
 		path.partPolicy.RecordSegment(loadTime.Seconds(), path.roundTrip.Seconds())
+	}
+	if kind != kindPart && path.stepDown != nil && path.stepDown.RecordLoad(loadTime.Seconds(), duration.Seconds()) {
+		path.partPolicy.GiveUp()
 	}
 }
 

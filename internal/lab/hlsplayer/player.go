@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/clientcore/adaptation"
@@ -34,6 +35,8 @@ type Config struct {
 	Entries []*url.URL
 	// UseSteering makes the player follow content steering and keep a queue ticket.
 	UseSteering bool
+	// UseInline makes it ask for its first resources with the multivariant playlist, as the browser player does.
+	UseInline bool
 	// IgnorePreloadHints makes a Low-Latency player request a part only once it is listed, as hls.js does.
 	IgnorePreloadHints bool
 	// MayGiveUpParts makes a Low-Latency player take whole segments while its parts load too slowly.
@@ -188,6 +191,9 @@ func (p *Player) loadPlaylist(now time.Duration) {
 		if p.ticket != "" {
 			address = addQuery(address, "ticket="+url.QueryEscape(p.ticket))
 		}
+		if p.config.UseInline {
+			address = addQuery(address, "inline=1")
+		}
 		p.startRequest(now, &Request{URL: address, kind: kindMultivariant})
 		return
 	}
@@ -198,6 +204,8 @@ func (p *Player) loadPlaylist(now time.Duration) {
 		address = addQuery(address, "_HLS_msn="+number+"&_HLS_part="+partIndex)
 	case p.playlist.canBlockReload && p.next.number >= 0:
 		address = addQuery(address, "_HLS_msn="+strconv.FormatInt(p.next.number, 10))
+	case p.config.UseInline && p.playlistURL == nil:
+		address = addQuery(address, "start=any") // it does not wait for three segments of a stream that has just begun
 	case now < p.reloadAt:
 		p.nextLoadAt = p.reloadAt
 		return
@@ -283,6 +291,8 @@ func (p *Player) completeRequest(now time.Duration, request *Request) error {
 		return err
 	} else if request.kind == kindSteering {
 		return p.handleSteering(now, request.URL, text)
+	} else if p.config.UseInline && !strings.HasPrefix(text, "#") {
+		return p.handleInline(now, request, text)
 	}
 	return p.handleMultivariant(now, request.URL, text)
 }

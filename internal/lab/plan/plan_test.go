@@ -92,6 +92,17 @@ func TestOptionsChangeTheOutcome(t *testing.T) {
 	}
 }
 
+func TestHeavyScenariosAreScaledToTheToleratedWork(t *testing.T) {
+	for _, name := range []string{"browsers-tenth", "origin-overload", "seller-rush", "seller-surge"} {
+		s := simplifyTraffic(loadScenario(t, name))
+		scaled := chooseWeights(s).scaleDown(s)
+		work, edgeCount := estimateClientWork(scaled), len(scaled.ListEdges())
+		if work > toleratedClientWorkS || edgeCount < minSimulatedEdges {
+			t.Errorf("%s is scaled to %.0f s of work on %d edges", name, work, edgeCount)
+		}
+	}
+}
+
 func TestScalingDownKeepsTheTotalsPerViewer(t *testing.T) {
 	s := loadScenario(t, "full-scale")
 	w := chooseWeights(s)

@@ -14,17 +14,34 @@ const (
 	// Below that, the streams' copies and the heartbeats, which do not shrink, take too much of the links.
 	maxClientWorkS    = 16
 	minViewersPerEdge = 130
+	// If that leaves over toleratedClientWorkS, sellers send whole segments, and then there are fewer edges.
+	toleratedClientWorkS = 30
+	minSimulatedEdges    = 12
 )
 
 // weights are how many real clients and nodes a simulated one stands for.
 type weights struct{ client, node float64 }
 
 func chooseWeights(s *scenario.Scenario) weights {
-	edgeCount := float64(len(s.ListEdges()))
-	node := math.Ceil(edgeCount / maxSimulatedEdges)
-	maxClient := math.Floor(s.FindPeakViewers() / (edgeCount / node) / minViewersPerEdge)
+	w, edgeCount := chooseClientWeight(s, getMinNodeWeight(s)), float64(len(s.ListEdges()))
+	for w.leavesTooMuchWork(s) && edgeCount/(w.node+1) >= minSimulatedEdges {
+		w = chooseClientWeight(s, w.node+1)
+	}
+	return w
+}
+
+func getMinNodeWeight(s *scenario.Scenario) float64 {
+	return math.Ceil(float64(len(s.ListEdges())) / maxSimulatedEdges)
+}
+
+func chooseClientWeight(s *scenario.Scenario, node float64) weights {
+	maxClient := math.Floor(s.FindPeakViewers() / (float64(len(s.ListEdges())) / node) / minViewersPerEdge)
 	client := min(math.Ceil(estimateClientWork(s)/maxClientWorkS), maxClient)
 	return weights{max(node, client), node}
+}
+
+func (w weights) leavesTooMuchWork(s *scenario.Scenario) bool {
+	return estimateClientWork(s)/w.client > toleratedClientWorkS
 }
 
 func divideCount(count int, weight float64) int { return int(math.Ceil(float64(count) / weight)) }

@@ -11,6 +11,8 @@ const minByteDivisor = 8
 // defaultChunkMs is what the ledger assumes of a broadcaster.
 const defaultChunkMs = 250
 
+const wholeSegmentChunkMs = 1000
+
 // simplifyTraffic returns a copy of s that is cheaper to simulate for each viewer: it has fewer bytes, no parts and no
 // HTTP/2. The links of edges and cloud relays are adjusted to admit as many viewers as before.
 //
@@ -34,6 +36,9 @@ func simplifyTraffic(s *scenario.Scenario) *scenario.Scenario {
 	if nodes.Cloud != nil {
 		nodes.Cloud = new(*nodes.Cloud)
 		nodes.Cloud.Mbps *= linkFactor
+	}
+	if chooseClientWeight(&simple, getMinNodeWeight(&simple)).leavesTooMuchWork(&simple) {
+		simple.Broadcasters.ChunkMs = wholeSegmentChunkMs
 	}
 	return &simple
 }

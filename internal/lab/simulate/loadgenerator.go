@@ -44,7 +44,7 @@ func startLoad(ctx context.Context, c *cluster.Cluster, options Options) (*loadG
 	generator := &loadGenerator{config: load.Config{
 		Scenario: c.Scenario, EdgeURLs: c.ListAddresses(scenario.TierEdge, c.GetRelayURL),
 		PublishToken: token, OutputDirectory: options.OutputDirectory,
-		HostIndex: c.HostIndex, HostCount: len(c.Layout.Hosts),
+		HostIndex: c.HostIndex, HostCount: len(c.Layout.Hosts), BatchInterval: options.BatchInterval,
 		EdgeHosts: c.Layout.ViewerHosts, BroadcasterHosts: c.Layout.ListHosts(scenario.TierBroadcaster),
 	}}
 	// Binding a source address takes a port for each connection, so it is done only when needed.
@@ -52,7 +52,7 @@ func startLoad(ctx context.Context, c *cluster.Cluster, options Options) (*loadG
 		generator.config.BroadcasterAddress = network.GetSecondClientAddress()
 	}
 	generator.Pool, err = load.StartPool(ctx, generator.config, func() *exec.Cmd {
-		command := c.NewCommand(executable, load.WorkerCommand)
+		command := c.NewClientCommand(executable, load.WorkerCommand)
 		command.Stderr = log
 		generator.commands = append(generator.commands, command)
 		return command

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/directory/adminview"
 	"github.com/vokalo-live/vokalo/internal/lab/cluster"
 	"github.com/vokalo-live/vokalo/internal/lab/cluster/network"
 	"github.com/vokalo-live/vokalo/internal/lab/scenario"
@@ -67,7 +68,7 @@ func (r *run) readBack(ctx context.Context) error {
 	table := topology.ShardTable{Count: r.Scenario.Topology.Origins.Shards}
 	if r.AddedShardCount > 0 {
 		shards, err := r.cluster.Admin.GetShards(ctx)
-		table = shards.ShardTable
+		table = adminview.ParseShards(shards)
 		if err != nil {
 			return fmt.Errorf("get the shard table: %w", err)
 		}

@@ -17,7 +17,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/directory/admin"
+	"github.com/vokalo-live/vokalo/client/admin"
 	"github.com/vokalo-live/vokalo/internal/lab/cluster"
 	"github.com/vokalo-live/vokalo/internal/lab/cluster/network"
 	"github.com/vokalo-live/vokalo/internal/lab/scenario"
@@ -127,7 +127,10 @@ func Run(ctx context.Context, options Options) (err error) {
 	if err := r.readBack(ctx); err != nil {
 		return err
 	}
-	r.exchange.finishWithPeers(ctx)
+	// The read-back needs only these, and can take minutes.
+	if host := r.Hosts[r.HostIndex]; host.RunsTier(scenario.TierOrigin) || host.RunsTier(scenario.TierDirectory) {
+		r.exchange.finishWithPeers(ctx)
+	}
 	r.cluster.StopNodes()
 	r.stopDelayLine()
 	for _, crash := range r.cluster.ListCrashes() {

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/vokalo-live/vokalo/internal/lab/h2client"
 )
 
 // Environment is the network and the event loop of an Agent. Its methods must not call the Agent.
@@ -63,6 +65,8 @@ type Agent struct {
 	// UsesTLS makes every connection wait for Connection.HandleHandshake. OffersHTTP2 needs it.
 	UsesTLS, OffersHTTP2 bool
 	Adaptation           Adaptation
+	// HeadCache is optional, and may be shared by the agents of one goroutine.
+	HeadCache *h2client.HeadCache
 
 	connections []*Connection
 	isStopped   bool
@@ -96,6 +100,9 @@ type Connection struct {
 	dialedAt time.Duration
 	// connectTime, if set, receives the duration of the TCP handshake.
 	connectTime *time.Duration
+	isConnected bool
+	// backup is a second attempt at the TCP handshake, whose original is this connection. See backupDelay.
+	backup, original *Connection
 }
 
 func (a *Agent) connect(relay string) *Connection {
@@ -115,6 +122,9 @@ func (c *Connection) close(mode CloseMode) {
 		c.isClosed = true
 		c.agent.connections = slices.DeleteFunc(c.agent.connections, func(other *Connection) bool { return other == c })
 		c.socket.Close(mode)
+		if c.backup != nil {
+			c.backup.close(CloseReset)
+		}
 	}
 }
 
@@ -129,6 +139,8 @@ func (c *Connection) HandleConnect(now time.Duration) {
 	if c.connectTime != nil {
 		*c.connectTime = now - c.dialedAt
 	}
+	c.isConnected = true
+	c.closeRival()
 }
 
 // HandleHandshake reports that TLS is established, and which version of HTTP the relay has selected.

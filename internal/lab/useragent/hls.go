@@ -10,14 +10,34 @@ import (
 type hlsPlayer struct {
 	*hlsplayer.Player
 	agent *Agent
+	// dialsBackups is true for a player in a browser, on a path that may lose a SYN.
+	dialsBackups bool
 }
 
 // NewHLSPlayer returns a stock HLS player, which makes its first request in the first Advance.
 func (a *Agent) NewHLSPlayer(config hlsplayer.Config, observer hlsplayer.Observer) Player {
 	player := &hlsPlayer{agent: a}
 	config.MayGiveUpParts, config.OnLevelChange = a.Adaptation.MeasuresPath, a.Adaptation.OnChoice
+	config.UseInline = config.UseSteering && config.OnLevelChange != nil // the relay chooses the first level
+	player.dialsBackups = config.UseInline && a.OffersHTTP2
 	player.Player = hlsplayer.New(config, player, observer)
 	return player
+}
+
+// GetDeadline implements Player.
+func (p *hlsPlayer) GetDeadline() time.Duration {
+	if p.dialsBackups {
+		return min(p.Player.GetDeadline(), p.agent.getBackupTime())
+	}
+	return p.Player.GetDeadline()
+}
+
+// Advance implements Player.
+func (p *hlsPlayer) Advance(now time.Duration) {
+	p.Player.Advance(now)
+	if p.dialsBackups {
+		p.agent.dialBackups(now)
+	}
 }
 
 // hlsRequest is the Handle of an hlsplayer.Request.

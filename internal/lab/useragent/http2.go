@@ -20,7 +20,9 @@ type http2Protocol struct {
 }
 
 func newHTTP2Protocol(c *Connection) *http2Protocol {
-	return &http2Protocol{connection: c, conn: h2client.NewConn(GetHost(c.Relay), c.socket)}
+	conn := h2client.NewConn(GetHost(c.Relay), c.socket)
+	conn.HeadCache = c.agent.HeadCache
+	return &http2Protocol{connection: c, conn: conn}
 }
 
 func (p *http2Protocol) acceptsRequest() bool { return p.conn.AcceptsRequests() }

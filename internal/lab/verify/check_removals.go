@@ -51,6 +51,15 @@ func (r *run) checkRemovals() {
 	}
 }
 
+// isOfKilledProcess reports whether all connections of entry were to a process of node that a fault had killed and
+// replaced by instant. After a power loss, a client that does not read notices that only later.
+func (r *run) isOfKilledProcess(node *Node, entry occupancy, instant time.Duration) bool {
+	return entry.Lost && slices.ContainsFunc(r.faults, func(kill nodeFault) bool {
+		isKill := kill.node.Name == node.Name && kill.fault.Action == scenario.ActionKill
+		return isKill && entry.LastAttachedAt < kill.span.From && kill.span.To <= instant
+	})
+}
+
 // findOccupancy returns an interval in which a client was attached to the node at
 // the given instant of the run, or lost its connection just before it.
 func (r *run) findOccupancy(node *Node, instant time.Duration) (occupancy, bool) {
@@ -60,6 +69,9 @@ func (r *run) findOccupancy(node *Node, instant time.Duration) (occupancy, bool)
 			continue
 		}
 		for _, entry := range usage.Occupied {
+			if r.isOfKilledProcess(node, entry, instant) {
+				continue
+			}
 			if entry.Span.From < instant && (instant < entry.Span.To || entry.Lost && instant <= entry.Span.To+removalLogDelay) {
 				return entry, true
 			}

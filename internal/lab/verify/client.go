@@ -69,7 +69,9 @@ type drop struct {
 }
 
 func (h *history) newExample(format string, arguments ...any) Example {
-	return newExample(h.Name.String(), h.Name.Stream, h.Attachments, format, arguments...)
+	example := newExample(h.Name.String(), h.Name.Stream, h.Attachments, format, arguments...)
+	example.Player = h.Player
+	return example
 }
 
 func (h *history) isAdmitted() bool { return len(h.Attachments) > 0 }
@@ -153,7 +155,7 @@ func (c *client) detach(now time.Duration, isLost bool) {
 	current := &c.history.Attachments[len(c.history.Attachments)-1]
 	current.Span.To, current.Lost = max(now, current.Span.From), isLost
 	usage := c.shard.tally.getRelay(current.Relay)
-	usage.addOccupancy(occupancy{current.Span, c.history.Name, isLost})
+	usage.addOccupancy(occupancy{current.Span, c.history.Name, isLost, current.Span.From})
 	if !c.history.Name.IsBroadcaster {
 		usage.ViewerTime += current.Span.To - current.Span.From
 	}

@@ -18,7 +18,9 @@ func (v *Viewer) setDependencies(now time.Duration, relays []string) {
 	for index := range v.history.Dependencies {
 		if entry := &v.history.Dependencies[index]; entry.Span.To == never && !slices.Contains(relays, entry.Relay) {
 			entry.Span.To = max(now, entry.Span.From)
-			v.shard.tally.getRelay(entry.Relay).addOccupancy(occupancy{Span: entry.Span, LastClient: v.history.Name})
+			v.shard.tally.getRelay(entry.Relay).addOccupancy(occupancy{
+				Span: entry.Span, LastClient: v.history.Name, LastAttachedAt: entry.Span.To,
+			})
 		}
 	}
 	for _, relay := range relays {

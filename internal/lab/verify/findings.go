@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/vokalo-live/vokalo/internal/lab/scenario"
 )
 
 // maxExamples is the number of examples that are kept for each violation.
@@ -19,6 +21,8 @@ type Example struct {
 	Subject string `json:"subject"`
 	Stream  string `json:"stream,omitempty"`
 	Detail  string `json:"detail"`
+	// Player is a viewer's kind of player.
+	Player scenario.Player `json:"-"`
 	// Relays is the client's connection history, oldest first.
 	Relays []string `json:"relays,omitempty"`
 }

@@ -110,6 +110,8 @@ type occupancy struct {
 	// LastClient is the client that left last; Lost is true if its connection failed.
 	LastClient clientName
 	Lost       bool
+	// LastAttachedAt is the latest start of a connection. An HLS player can connect again, and counts with its end.
+	LastAttachedAt time.Duration
 }
 
 // sighting is a broadcast as viewers saw it. Judge compares it with the
@@ -138,6 +140,7 @@ func (u *relayUsage) addOccupancy(entry occupancy) {
 	for last := len(u.Occupied) - 1; last >= 0 && u.Occupied[last].Span.overlaps(entry.Span); last-- {
 		previous := u.Occupied[last]
 		entry.Span.From = min(entry.Span.From, previous.Span.From)
+		entry.LastAttachedAt = max(entry.LastAttachedAt, previous.LastAttachedAt)
 		if previous.Span.To > entry.Span.To {
 			entry.Span.To, entry.LastClient, entry.Lost = previous.Span.To, previous.LastClient, previous.Lost
 		}

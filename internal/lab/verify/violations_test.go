@@ -280,6 +280,26 @@ func TestRemoval(t *testing.T) {
 	})
 }
 
+func TestRemovalAfterARestartCountsOnlyTheNewProcess(t *testing.T) {
+	const faults = "action: drain, target: {tier: relay}, within_s: 5}, {at_s: 1, action: kill, target: {tier: edge}"
+	removeAfterKill := func(attachedS, restartedS float64) func(*fixture) {
+		return func(f *fixture) {
+			f.addFault(0, "edge-1", 20.1, 20.8).RemovableAt = toDuration(20.8)
+			f.addFault(1, "edge-1", 20.4, restartedS)
+			editViewer(0, func(v *Viewer) {
+				v.RecordAccept(toDuration(attachedS), "edge-1", 1)
+				v.RecordDisconnect(toDuration(21))
+				v.RecordAccept(toDuration(21.1), "edge-0", 1)
+			})(f)
+		}
+	}
+	runCases(t, []violationCase{
+		{"connection to the killed process", faults, removeAfterKill(20.3, 20.6), nil},
+		{"connection to the new process", faults, removeAfterKill(20.7, 20.6), counts{DrainIncomplete: 1}},
+		{"no restart before the removal", faults, removeAfterKill(20.3, 20.9), counts{DrainIncomplete: 1}},
+	})
+}
+
 func TestProblemsFailTheRun(t *testing.T) {
 	for _, test := range []struct {
 		extraKeys string

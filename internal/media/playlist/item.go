@@ -33,6 +33,7 @@ type Item struct {
 	Duration    time.Duration
 	Independent bool
 	HasPicture  bool // a video frame starts within it
+	StartsShow  bool // no segment precedes it
 	Ladder      Ladder
 	IsOpaque    bool // the format is not fMP4: there is no initialization segment, and filler is EXT-X-GAP
 	// IsLeadingGap marks filler for the time before a window's first segment. It is EXT-X-GAP in every format.

@@ -23,6 +23,7 @@ const (
 	partedCount = 2
 	// moreVariantsComment says that the session's multivariant playlist has gained lower variants.
 	moreVariantsComment = "#VOKALO-MORE-VARIANTS\n"
+	dependentComment    = "#D"
 	// dateTolerance is the largest error of a date that a player extrapolates. Omitting the others halves a playlist.
 	dateTolerance = 2 * time.Millisecond
 	dateLayout    = "2006-01-02T15:04:05.000Z"
@@ -38,7 +39,7 @@ func formatDurationTag(duration time.Duration, isIndependent bool) string {
 	if isIndependent {
 		return fmt.Sprintf("#EXTINF:%.5f,\n", duration.Seconds())
 	}
-	return fmt.Sprintf("#D\n#EXTINF:%.5f,\n", duration.Seconds())
+	return fmt.Sprintf(dependentComment+"\n#EXTINF:%.5f,\n", duration.Seconds())
 }
 
 // AppendDateTag appends the tag that gives the next segment's date.

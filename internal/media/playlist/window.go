@@ -191,7 +191,7 @@ func (w *Window) start(now time.Duration, isFinal bool) {
 	waited := now - slices.MinFunc(run, func(a, b *Item) int { return cmp.Compare(a.ArrivedAt, b.ArrivedAt) }).ArrivedAt
 	isLong := sumDurations(run) >= minListedDuration || len(run) == MaxItemCount
 	isFresh := now-run[len(run)-1].EndedAt < freshAge
-	hasCache := isLong && (isFresh || waited >= RewindTimeout)
+	hasCache := (isLong || run[0].StartsShow) && (isFresh || waited >= RewindTimeout)
 	if !isFinal && !hasCache && waited < timing.HoleTimeout {
 		return
 	}

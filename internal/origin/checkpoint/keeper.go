@@ -29,12 +29,22 @@ const (
 var errUnconfirmed = errors.New("the origin has had no checkpoint from the directory or its peer since it started, " +
 	"so it may not know every deletion")
 
+// Archive is the part of archive.Archive that follows the checkpoint.
+type Archive interface {
+	SetOrders(store.Deletions, store.Orders)
+	// GetErasedVersion returns the latest version whose deletions have left the archive.
+	GetErasedVersion() uint64
+	GetHighestEpoch() uint32
+}
+
 // Options configures a Keeper.
 type Options struct {
-	Shard  int
-	Disk   store.FileSystem
-	Store  *store.Store
-	Loaded *topology.Checkpoint // by Load
+	Shard int
+	Disk  store.FileSystem
+	Store *store.Store
+	// Archive, unless nil, keeps recordings beyond retention in place of Store.
+	Archive Archive
+	Loaded  *topology.Checkpoint // by Load
 	// OnChange asks for a Save, an Erase and a heartbeat. It must not block.
 	OnChange func()
 	Logger   *slog.Logger
@@ -112,6 +122,10 @@ func (k *Keeper) replaceLocked(next, source *topology.Checkpoint) {
 			deletions[history.HashOutline(name)] = next.Deletions[name].Epoch
 		}
 		k.deletions, k.orders = deletions, orders
+		if k.options.Archive != nil {
+			k.options.Archive.SetOrders(deletions, orders)
+			orders = orders.RemoveKept()
+		}
 		k.options.Store.SetDeletions(deletions)
 		k.options.Store.SetOrders(orders)
 	}
@@ -220,15 +234,20 @@ func (k *Keeper) FillStatus(status *history.Status) {
 
 // GetReport returns topology.Report.Checkpoint.
 func (k *Keeper) GetReport() *topology.CheckpointReport {
-	current := k.Get()
+	current, erasedVersion := k.Get(), k.erasedVersion.Load()
+	highestEpoch := k.options.Store.GetHighestEpoch()
+	if k.options.Archive != nil {
+		erasedVersion = min(erasedVersion, k.options.Archive.GetErasedVersion())
+		highestEpoch = max(highestEpoch, k.options.Archive.GetHighestEpoch())
+	}
 	return &topology.CheckpointReport{
 		CheckpointID: current.GetID(), IsMergeable: current != nil && current.IsMergeable,
 		LacksVersion3Fields: current != nil && !current.HasVersion3Fields,
 		AppliesOrders:       true, LacksOrders: current != nil && !current.HasOrders,
 		AcceptsDeletionPages: true, MissingDeletions: current.GetMissingDeletions(),
 		SavedVersion:  k.saved.Load().GetID().Version,
-		ErasedVersion: min(k.erasedVersion.Load(), k.saved.Load().GetID().Version),
-		HighestEpoch:  k.options.Store.GetHighestEpoch(),
+		ErasedVersion: min(erasedVersion, k.saved.Load().GetID().Version),
+		HighestEpoch:  highestEpoch,
 	}
 }
 
@@ -247,6 +266,10 @@ func (k *Keeper) Save() error {
 	current, saved := k.Get(), k.saved.Load()
 	if current == saved {
 		return nil
+	}
+	needsGuard := k.options.Archive != nil || topology.HasOrders(current.Deletions)
+	if err := store.SetRollbackGuard(k.options.Disk, needsGuard); err != nil {
+		return err
 	}
 	if err := (fileContent{k.options.Shard, current}).save(k.options.Disk); err != nil {
 		return err

@@ -64,6 +64,7 @@ func (c *Client) ListOutlines(
 	ctx context.Context, stream string, first, last segment.Sequence,
 ) (outlines []Outline, err error) {
 	request := datesRequest{Stream: stream, Token: getReplayToken(ctx), First: first, Last: last}
+	outlines = allocateOutlines(first, last)
 	err = c.call(ctx, wire.AppendJSONFrame(nil, typeListOutlines, request), func(frame wire.Frame) (err error) {
 		outlines, err = appendOutlines(outlines, first.Epoch(), frame.Body)
 		return err
@@ -102,7 +103,7 @@ func (s *session) sendTimeline(request *datesRequest) error {
 	if err != nil || keys.First > keys.Last {
 		return err
 	}
-	for listed, err := range s.Store.IterateEntries(keys) {
+	for listed, err := range s.records.IterateEntries(keys) {
 		if err == nil {
 			entry, err = s.readEntry(listed)
 		}
@@ -120,7 +121,7 @@ func (s *session) sendTimeline(request *datesRequest) error {
 // findEntry returns the last entry of the epoch that is not after sequence. If that has expired or there is none, it
 // returns the next one, as timeline.Timeline.FindEntry does, or else nil.
 func (s *session) findEntry(stream string, sequence segment.Sequence) (*timeline.Entry, error) {
-	key, isFound, err := FindTimelineKey(s.Store, stream, sequence)
+	key, isFound, err := FindTimelineKey(s.records, stream, sequence)
 	if err != nil {
 		return nil, err
 	}
@@ -129,7 +130,7 @@ func (s *session) findEntry(stream string, sequence segment.Sequence) (*timeline
 	if isFound && segment.Sequence(key.Sequence).Epoch() == sequence.Epoch() {
 		keys.First = key.Sequence
 	}
-	for listed, err := range s.Store.IterateEntries(keys) {
+	for listed, err := range s.records.IterateEntries(keys) {
 		if err != nil {
 			return nil, err
 		}
@@ -159,7 +160,7 @@ func (s *session) readEntry(listed store.Entry) (*timeline.Entry, error) {
 // findDate searches the index, so it reads about log2 of the range's headers.
 func (s *session) findDate(request *datesRequest) (found DatedSegment, err error) {
 	id, date := store.HashStream(request.Stream), time.UnixMicro(request.Date)
-	isComplete := s.HasCaughtUp() && !s.MayLackRecords()
+	isComplete := s.HasCaughtUp() && !s.MayLackRecords() && s.getCompleteness(id) == Complete
 	for low, high := request.First, request.Last; low <= high; {
 		middle := low + (high-low)/2
 		header, hasDamage, err := s.readFloorHeader(id, low, middle)
@@ -198,15 +199,15 @@ func (s *session) readFloorHeader(
 		if err := s.waitForPacer(operationSize); err != nil {
 			return nil, hasDamage, err
 		}
-		floor, isFound, err := s.Store.FindFloor(store.Key{Stream: stream, Sequence: uint64(last)})
+		floor, isFound, err := s.records.FindFloor(store.Key{Stream: stream, Sequence: uint64(last)})
 		if err != nil || !isFound || floor < uint64(first) {
 			return nil, hasDamage, err
 		}
-		entries, err := s.Store.List(store.Key{Stream: stream, Sequence: floor}.Range(), 1)
+		entries, err := s.records.List(store.Key{Stream: stream, Sequence: floor}.Range(), 1)
 		if err != nil || len(entries) == 0 {
 			return nil, hasDamage, err
 		} else if entries[0].State == store.Expired { // and so has all before it that no order keeps
-			last = segment.Sequence(s.Store.FindKeptFloor(store.Key{Stream: stream, Sequence: floor - 1}))
+			last = segment.Sequence(s.records.FindKeptFloor(store.Key{Stream: stream, Sequence: floor - 1}))
 			if last < first {
 				return nil, hasDamage, nil
 			}

@@ -14,6 +14,13 @@ func (s *session) listBroadcasts(request listRequest) (Listing, error) {
 		listing.CachedPeerID = s.GetComparedPeerID()
 	}
 	listing.MayLackRecords = s.MayLackRecords()
+	if completeness := s.getCompleteness(store.HashStream(request.Stream)); completeness != Complete {
+		s.Archive.RequestStream(request.Stream)
+		if completeness == Rebuilding {
+			return listing, errRebuilding
+		}
+		listing.MayLackRecords = true
+	}
 	if view := s.GetView(); view != nil {
 		for _, assignment := range view.GetShardTable().ListAssignments(request.Stream)[1:] {
 			listing.ShardEpochs = append(listing.ShardEpochs, assignment.FirstEpoch)
@@ -28,7 +35,7 @@ func (s *session) listBroadcasts(request listRequest) (Listing, error) {
 		if err := s.Pacer.Wait(s.ctx, s.class, 3*operationSize); err != nil { // the index, the description and the first header
 			return listing, err
 		}
-		highest, found, err := s.Store.FindFloor(NewKey(stream, epoch, DescriptionIndex))
+		highest, found, err := s.records.FindFloor(NewKey(stream, epoch, DescriptionIndex))
 		if epoch = segment.Sequence(highest).Epoch(); !found || epoch < lowestEpoch {
 			return listing, err
 		}
@@ -36,7 +43,7 @@ func (s *session) listBroadcasts(request listRequest) (Listing, error) {
 		if err != nil {
 			return listing, err
 		}
-		key, isFound, err := FindTimelineKey(s.Store, request.Stream, segment.NewSequence(epoch, MaxSegmentIndex))
+		key, isFound, err := FindTimelineKey(s.records, request.Stream, segment.NewSequence(epoch, MaxSegmentIndex))
 		if err != nil {
 			return listing, err
 		}
@@ -56,7 +63,7 @@ func (s *session) listBroadcasts(request listRequest) (Listing, error) {
 func (s *session) describeBroadcast(stream store.StreamID, epoch uint32) (BroadcastInfo, error) {
 	info := BroadcastInfo{Broadcast: segment.Broadcast{Epoch: epoch}}
 	keys := store.Range{Stream: stream, First: NewKey(stream, epoch, 0).Sequence, Last: NewKey(stream, epoch, DescriptionIndex).Sequence}
-	for listed, err := range s.Store.IterateEntries(keys) {
+	for listed, err := range s.records.IterateEntries(keys) {
 		switch index := uint32(listed.Key.Sequence); {
 		case err != nil:
 		case index == EndIndex || index == TerminationIndex:

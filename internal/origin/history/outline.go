@@ -1,11 +1,13 @@
 package history
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/cue"
+	"github.com/vokalo-live/vokalo/internal/link"
 	"github.com/vokalo-live/vokalo/internal/media"
 	"github.com/vokalo-live/vokalo/internal/origin/store"
 	"github.com/vokalo-live/vokalo/internal/segment"
@@ -80,6 +82,24 @@ func (e *outlineEncoder) putUints(values ...uint64) {
 	}
 }
 
+// sendPage sends what has been put, if anything, and starts another page.
+func (e *outlineEncoder) sendPage(ctx context.Context, conn *link.Conn) error {
+	if len(e.data) > 0 {
+		conn.SendWithPayload(wire.AppendFrameHeader(nil, typePart, len(e.data)), e.data)
+	}
+	*e = outlineEncoder{}
+	return conn.WaitForQueue(ctx, maxQueuedBytes)
+}
+
+// allocateOutlines returns an empty slice for those from first to last. A range of over two days is an open-ended one.
+func allocateOutlines(first, last segment.Sequence) []Outline {
+	const maxExpectedCount = 172_800
+	if last-first >= maxExpectedCount {
+		return nil
+	}
+	return make([]Outline, 0, last-first+1)
+}
+
 // appendOutlines decodes a page of epoch.
 func appendOutlines(outlines []Outline, epoch uint32, page []byte) ([]Outline, error) {
 	d, end := wire.NewDecoder(wire.Frame{Type: typePart, Body: page}), int64(0)
@@ -106,17 +126,10 @@ func (s *session) sendOutlines(request *datesRequest) error {
 	var block [pageSegmentCount]*Outline
 	var blockStart segment.Sequence
 	var encoder outlineEncoder
-	sendPage := func() error {
-		if len(encoder.data) > 0 {
-			s.conn.SendWithPayload(wire.AppendFrameHeader(nil, typePart, len(encoder.data)), encoder.data)
-		}
-		encoder = outlineEncoder{}
-		return s.conn.WaitForQueue(s.ctx, maxQueuedBytes)
-	}
-	for listed, err := range s.Store.IterateEntries(request.getKeys()) {
+	for listed, err := range s.records.IterateEntries(request.getKeys()) {
 		sequence := segment.Sequence(listed.Key.Sequence)
 		if start := sequence - sequence%pageSegmentCount; err == nil && start != blockStart {
-			if blockStart, err = start, sendPage(); err == nil {
+			if blockStart, err = start, encoder.sendPage(s.ctx, s.conn); err == nil {
 				block, err = s.readOutlineBlock(request.Stream, start)
 			}
 		}
@@ -128,10 +141,11 @@ func (s *session) sendOutlines(request *datesRequest) error {
 			encoder.putOutline(outline)
 		}
 	}
-	return sendPage()
+	return encoder.sendPage(s.ctx, s.conn)
 }
 
-// readOutlineBlock returns the known outlines of the pageSegmentCount segments from first on.
+// readOutlineBlock returns the known outlines of the pageSegmentCount segments from first on. They are valid
+// until the next call.
 func (s *session) readOutlineBlock(
 	stream string, first segment.Sequence,
 ) (block [pageSegmentCount]*Outline, err error) {
@@ -140,7 +154,7 @@ func (s *session) readOutlineBlock(
 	}
 	pages := [][]byte{s.Outlines.getOpenPage(stream, first)}
 	keys := store.Range{Stream: HashOutline(stream), First: uint64(first), Last: uint64(first) + pageSegmentCount - 1}
-	for listed, err := range s.Store.IterateEntries(keys) {
+	for listed, err := range s.records.IterateEntries(keys) {
 		if err != nil {
 			return block, err
 		}
@@ -152,15 +166,15 @@ func (s *session) readOutlineBlock(
 		}
 		s.Pacer.Charge(time.Now(), s.class, readSize)
 	}
+	s.outlineBuffer = s.outlineBuffer[:0]
 	for _, page := range pages {
-		outlines, err := appendOutlines(nil, first.Epoch(), page)
-		if err != nil {
+		if s.outlineBuffer, err = appendOutlines(s.outlineBuffer, first.Epoch(), page); err != nil {
 			return block, err
 		}
-		for index, outline := range outlines {
-			if offset := outline.Sequence - first; offset < pageSegmentCount {
-				block[offset] = &outlines[index]
-			}
+	}
+	for index, outline := range s.outlineBuffer {
+		if offset := outline.Sequence - first; offset < pageSegmentCount {
+			block[offset] = &s.outlineBuffer[index]
 		}
 	}
 	return block, nil

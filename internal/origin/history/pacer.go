@@ -30,13 +30,14 @@ const (
 	maxConcurrentReads = 8
 )
 
-// Class is a kind of paced work. While both are active, each gets half of the rate.
+// Class is a kind of paced work. Those that are active get equal shares of the rate.
 type Class uint8
 
 // ClassReplay includes exports and the scrubber.
 const (
 	ClassRepair Class = iota
 	ClassReplay
+	ClassArchive
 	classCount
 )
 
@@ -54,7 +55,8 @@ type pacedClass struct {
 	refilledAt, activeAt time.Time
 }
 
-// Pacer keeps replay and repair within the CPU and disk time that live work leaves. It sets no limit before the first Update.
+// Pacer keeps replay, repair and uploads within the CPU and disk time that live work leaves. It sets no limit
+// before the first Update.
 type Pacer struct {
 	classes   [classCount]pacedClass
 	readSlots chan struct{}
@@ -102,10 +104,13 @@ func (p *Pacer) GetRate(now time.Time, class Class) float64 {
 }
 
 func (p *Pacer) getRateLocked(now time.Time, class Class) float64 {
-	if now.Sub(p.classes[classCount-1-class].activeAt) < rateRecoveryTime {
-		return p.rate / 2
+	activeCount := 1.0
+	for other := range classCount {
+		if other != class && now.Sub(p.classes[other].activeAt) < rateRecoveryTime {
+			activeCount++
+		}
 	}
-	return p.rate
+	return p.rate / activeCount
 }
 
 // GetCPUTime estimates the CPU time of all paced work so far.

@@ -40,7 +40,8 @@ type cachedHeader struct {
 	Checksum    uint32        `json:"checksum"`
 }
 
-// DialParent connects to the link listener of a central relay. The client supports only ReadCached.
+// DialParent connects to the link listener of a central relay. The client supports only ReadCached, ReadIndex and
+// ReadPicture.
 // Release 0001eadc refuses the connection.
 func DialParent(ctx context.Context, address string, keys *auth.Keys) (*Client, error) {
 	return dialRole(ctx, address, topology.RoleRelay, keys)
@@ -76,9 +77,13 @@ func (c *Client) ReadCached(ctx context.Context, request CachedRequest) (stored 
 type CachedReader func(context.Context, CachedRequest) (*segment.Segment, error)
 
 // ServeCached answers the requests of a child until conn fails. The link's options should set Bulk.
-func ServeCached(conn *link.Conn, read CachedReader) {
+func ServeCached(conn *link.Conn, read CachedReader, readIndex IndexReader, readPicture PictureReader) {
 	serveRequests(conn, func(ctx context.Context, frame wire.Frame) error {
-		if frame.Type != typeReadCached {
+		if frame.Type == typeReadPicture {
+			return answerPicture(ctx, conn, frame, readPicture)
+		} else if frame.Type == typeReadIndex {
+			return answerIndex(ctx, conn, frame, readIndex)
+		} else if frame.Type != typeReadCached {
 			return fmt.Errorf("a relay does not answer a history request of type %d", frame.Type)
 		}
 		request, err := wire.ParseJSONFrame[CachedRequest](frame)

@@ -26,6 +26,8 @@ const (
 	typeListTimeline   wire.Type = 73 // JSON datesRequest; answered by wire.TypeTimeline
 	typeListOutlines   wire.Type = 74 // JSON datesRequest; answered by pages in typePart frames
 	typeReadCached     wire.Type = 75 // JSON CachedRequest; answered by typeJSON and typePart, or by neither
+	typeReadIndex      wire.Type = 76 // JSON IndexRequest; answered like typeReadCached, with a typePart for each page
+	typeReadPicture    wire.Type = 79 // JSON PictureRequest; answered by typeJSON, and typePart if there is a file
 
 	typeDone        wire.Type = 80
 	typeError       wire.Type = 81 // the message

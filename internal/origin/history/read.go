@@ -53,31 +53,35 @@ func (s *session) sendRecords(request readRequest) error {
 		}
 		pending = append(pending, &readItem{unavailable: unavailable{first: first, last: last, availability: availability}})
 	}
-	addAbsent := func(stream store.StreamID, first, last uint64) error {
-		goneLimit, err := s.Store.FindGoneLimit(store.Key{Stream: stream, Sequence: first})
+	addAbsent := func(stream store.StreamID, first, last uint64, completeness Completeness) error {
+		firstKey := store.Key{Stream: stream, Sequence: first}
+		goneLimit, err := s.records.FindGoneLimit(firstKey)
 		if first <= goneLimit {
-			addUnavailable(first, min(last, goneLimit), Gone)
+			addUnavailable(first, min(last, goneLimit), s.classifyExpired(firstKey, completeness))
 		}
-		if last > goneLimit {
+		if last > goneLimit && completeness == Rebuilding {
+			addUnavailable(max(first, goneLimit+1), last, Unknown)
+		} else if last > goneLimit {
 			addUnavailable(max(first, goneLimit+1), last, absence)
 		}
 		return err
 	}
 	for _, keys := range request.ranges {
+		completeness := s.getCompleteness(keys.Stream)
 		next, isCovered := keys.First, false
-		for listed, err := range s.Store.IterateEntries(keys) {
+		for listed, err := range s.records.IterateEntries(keys) {
 			if err != nil {
 				return err
 			}
 			sequence := listed.Key.Sequence
 			if sequence > next {
-				if err := addAbsent(keys.Stream, next, sequence-1); err != nil {
+				if err := addAbsent(keys.Stream, next, sequence-1, completeness); err != nil {
 					return err
 				}
 			}
 			next, isCovered = sequence+1, sequence == keys.Last
 			if listed.State == store.Expired {
-				addUnavailable(sequence, sequence, Gone)
+				addUnavailable(sequence, sequence, s.classifyExpired(listed.Key, completeness))
 			} else if listed.State == store.Damaged && s.class == ClassRepair { // a read would make each hall ask the other again
 				pending = append(pending, &readItem{unavailable: unavailable{sequence, sequence, Unknown, listed.GetDigestTag()}})
 			} else {
@@ -92,7 +96,7 @@ func (s *session) sendRecords(request readRequest) error {
 			}
 		}
 		if !isCovered {
-			if err := addAbsent(keys.Stream, next, keys.Last); err != nil {
+			if err := addAbsent(keys.Stream, next, keys.Last, completeness); err != nil {
 				return err
 			}
 		}

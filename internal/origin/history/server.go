@@ -9,6 +9,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/link"
+	"github.com/vokalo-live/vokalo/internal/live"
 	"github.com/vokalo-live/vokalo/internal/origin/store"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
@@ -16,11 +17,13 @@ import (
 
 // Server answers history and repair requests from one store.
 type Server struct {
-	Keys     *auth.Keys
-	Store    *store.Store
-	Changes  *ChangeLog
-	Outlines *OutlineWriter
-	Pacer    *Pacer
+	Keys      *auth.Keys
+	Store     *store.Store
+	Archive   Archive // may be nil
+	Changes   *ChangeLog
+	Outlines  *OutlineWriter
+	Pacer     *Pacer
+	LiveTable *live.Table
 	// HasCaughtUp reports whether the hall has compared inventories with its peer, and copied the
 	// difference, since it started. Until then its disk may be old, so absence proves nothing.
 	HasCaughtUp   func() bool
@@ -41,17 +44,22 @@ type Server struct {
 // session is the state of one connection.
 type session struct {
 	*Server
-	conn        *link.Conn
-	ctx         context.Context // ends with conn
-	class       Class
-	feed        *Feed
-	sendAfter   time.Time // pacing of readRequest.rate
-	frameBuffer []byte
+	conn          *link.Conn
+	ctx           context.Context // ends with conn
+	class         Class
+	records       Records // Archive for replay, if there is one, and otherwise Store
+	feed          *Feed
+	sendAfter     time.Time // pacing of readRequest.rate
+	frameBuffer   []byte
+	outlineBuffer []Outline
 }
 
 // Serve answers the requests of conn until it fails. The link's options should set Bulk.
 func (s *Server) Serve(conn *link.Conn, class Class) {
-	current := &session{Server: s, conn: conn, class: class, feed: NewFeed(s.Store, s.Changes)}
+	current := &session{Server: s, conn: conn, class: class, records: s.Store, feed: NewFeed(s.Store, s.Changes)}
+	if current.readsArchive() {
+		current.records = s.Archive
+	}
 	defer current.feed.Close()
 	serveRequests(conn, func(ctx context.Context, request wire.Frame) error {
 		current.ctx = ctx
@@ -82,6 +90,9 @@ func serveRequests(conn *link.Conn, handle func(context.Context, wire.Frame) err
 }
 
 func (s *session) handleRequest(frame wire.Frame) error {
+	if frame.Type == typeReadPicture {
+		return answerPicture(s.ctx, s.conn, frame, s.readLivePicture)
+	}
 	recordingTypes := []wire.Type{typeRead, typeListBroadcasts, typeFindDate, typeListTimeline, typeListOutlines}
 	readsRecordings := slices.Contains(recordingTypes, frame.Type)
 	if s.needsToken() && !readsRecordings {

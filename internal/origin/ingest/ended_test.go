@@ -31,3 +31,25 @@ func TestLateAttemptOfAResumeDoesNotUndoTheEnd(t *testing.T) {
 		}
 	}
 }
+
+func TestEndFencesTheGrantOfAnExpiredToken(t *testing.T) {
+	for _, c := range []struct {
+		isEnded        bool
+		continuedEpoch uint32
+		isFenced       bool
+	}{
+		{true, 2, true}, {true, 3, true},
+		{false, 2, false}, {true, 0, false}, {true, 4, false},
+	} {
+		broadcasts, _ := newObservedTable(10)
+		now := time.Unix(0, 0)
+		first := broadcasts.makeRequest("shop", 3, 1, now)
+		broadcasts.open(first, now)
+		broadcasts.detach(first, c.isEnded, now)
+		next := broadcasts.makeRequest("shop", 5, 1, now)
+		next.grant, next.continuedEpoch = epochRange{5, 5}, c.continuedEpoch
+		if result := broadcasts.open(next, now); (result.Outcome == wire.OpenSuperseded) != c.isFenced {
+			t.Errorf("%+v: got %+v", c, result)
+		}
+	}
+}

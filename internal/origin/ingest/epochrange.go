@@ -22,6 +22,11 @@ func (a *attachment) followsEndOfGrant() bool {
 	return a.isLaterEpoch() && a.grant.first <= a.stream.endedEpoch && a.stream.endedEpoch < a.broadcast.Epoch
 }
 
+// followsEndOfShow reports whether a's grant only lets an expired token continue a show, and that has ended.
+func (a *attachment) followsEndOfShow() bool {
+	return a.continuedEpoch != 0 && a.continuedEpoch <= a.stream.endedEpoch && a.stream.endedEpoch < a.grant.first
+}
+
 // undoesTakeover reports whether another broadcaster has followed the epoch that a continues. None can come between
 // two epochs of one grant.
 func (a *attachment) undoesTakeover() bool {

@@ -41,7 +41,9 @@ type attachment struct {
 	broadcast segment.Broadcast
 	show      uint32 // see auth.Grant
 	grant     epochRange
-	ladder    wire.LadderTerms
+	// continuedEpoch is auth.TokenExtension.ContinuedEpoch.
+	continuedEpoch uint32
+	ladder         wire.LadderTerms
 	// Wire bytes per second: as declared, of the renditions that it cannot start without, and after an upgrade (or 0).
 	rate, minimumRate, fullRate float64
 	isResume, isBackfill        bool
@@ -171,6 +173,7 @@ func (g *Gateway) handleOpen(request wire.Open) {
 		cutter: segment.NewCutter(request.Broadcast), isBackfill: request.IsBackfill, isTakeover: grant.ReservedBitrate > 0,
 	}
 	opened.minimumRate, opened.grant = opened.rate, epochRange{grant.Epoch, grant.GetLastEpoch()}
+	opened.continuedEpoch = grant.ContinuedEpoch
 	if request.Ladder.AcceptLower {
 		opened.minimumRate = budget.ComputeIngestCost(&segment.Broadcast{Renditions: request.Broadcast.Renditions[:1]})
 	}

@@ -57,6 +57,8 @@ type Options struct {
 	GetBannedEpoch func(stream string) (epoch uint32, isConfirmed bool)
 	// IsDeleted, if set, is store.Store.IsDeleted.
 	IsDeleted func(store.Key) bool
+	// ListWithArchived, if set, is archive.View.ListStored. It may wait for the disk, as the argument of Store.ReadIndex.
+	ListWithArchived func(keys store.Range, limit int) ([]store.Entry, error)
 	// ReadPeerRecent, which may be nil, passes the peer hall's history.ListRecentSegments to done while this hall may
 	// lack them, and otherwise nil. It may call done before it returns.
 	ReadPeerRecent func(stream store.StreamID, done func([]store.Range))

@@ -37,16 +37,24 @@ func (h *Hall) handleQuery(attached *attachment, request wire.Query) {
 	keys := history.NewKey(attached.stream.id, attached.broadcast.Epoch, query.first).Range()
 	keys.Last += uint64(end - query.first - 1)
 	// The segments that viewers wait for need no disk. lastStored may not cover a lower epoch, as that of a backfill.
-	if keys.First > uint64(attached.stream.lastStored) && attached.broadcast.Epoch >= attached.stream.lowestEpoch {
+	isNew := keys.First > uint64(attached.stream.lastStored) && attached.broadcast.Epoch >= attached.stream.lowestEpoch
+	if isNew {
 		h.answerQueryLocked(attached, query, nil)
-		return
+		if h.options.ListWithArchived == nil { // otherwise the peer hall may have archived them, and a second answer says so
+			return
+		}
 	}
 	attached.queries = append(attached.queries, query)
 	h.options.Store.ReadIndex(func(index Index) {
-		entries, err := index.List(keys, wire.MaxQueryCount)
+		list := index.List
+		if h.options.ListWithArchived != nil {
+			list = h.options.ListWithArchived
+		}
+		entries, err := list(keys, wire.MaxQueryCount)
 		h.hashEntries(attached.stream, entries, nil, func(hashed []hashedEntry) {
 			attached.queries = slices.DeleteFunc(attached.queries, func(other *pendingQuery) bool { return other == query })
-			if err == nil && attached.state == attachmentAccepted {
+			isRepeat := isNew && len(hashed) == 0
+			if err == nil && attached.state == attachmentAccepted && !isRepeat {
 				h.answerQueryLocked(attached, query, hashed)
 			}
 		})

@@ -187,7 +187,7 @@ func checkEpoch(request *attachment) *wire.OpenResult {
 	switch {
 	case broadcast.Epoch < stream.lowestEpoch:
 		return &wire.OpenResult{Outcome: wire.OpenSuperseded, Message: describeFence(stream, broadcast.Epoch)}
-	case request.followsEndOfGrant():
+	case request.followsEndOfGrant(), request.followsEndOfShow():
 		message := fmt.Sprintf("the end of epoch %d of stream %q has fenced its grant", stream.endedEpoch, stream.name)
 		return &wire.OpenResult{Outcome: wire.OpenSuperseded, Message: message}
 	case request.undoesTakeover():

@@ -60,6 +60,7 @@ func (s *Session) finishComparison(now time.Time) {
 	if err := r.Store.MarkVerified(); err != nil {
 		r.Logger.Warn("cannot record the comparison with the peer hall", "error", err)
 	}
+	r.reportPeerExpiry()
 	r.comparedPeerID.Store(&s.peer.ID)
 	s.isCompared.Store(true)
 	r.Logger.Info("caught up with the peer hall", "peer", s.peer.ID,

@@ -56,9 +56,11 @@ type Options struct {
 	// OnRepaired is called when a copied record is durable. It must not block.
 	OnRepaired func(*store.Record)
 	// OnFences is called with the highest epochs of streams whose expired records were copied. It must not block.
-	OnFences    func(map[store.StreamID]uint32)
-	Checkpoints *checkpoint.Keeper
-	Logger      *slog.Logger
+	OnFences func(map[store.StreamID]uint32)
+	// OnPeerExpiry, if set, is called when the peer may have freed records that this hall lacks. It must not block.
+	OnPeerExpiry func()
+	Checkpoints  *checkpoint.Keeper
+	Logger       *slog.Logger
 }
 
 // DamageQueue carries damaged keys from the store to a Repairer.
@@ -96,6 +98,12 @@ type Repairer struct {
 
 // New returns a Repairer that has not caught up.
 func New(options Options) *Repairer { return &Repairer{Options: options} }
+
+func (r *Repairer) reportPeerExpiry() {
+	if r.OnPeerExpiry != nil {
+		r.OnPeerExpiry()
+	}
+}
 
 // HasCaughtUp reports whether a whole comparison has completed since the process started. From then
 // on this hall holds every acknowledged segment, even if it loses its peer.

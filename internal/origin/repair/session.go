@@ -269,6 +269,9 @@ func (s *Session) recordFailure(err error) {
 // HandleUnavailable takes the answer for consecutive keys of RequestRecords. A hall has stored each of them, so unless
 // they are gone, neither has a readable copy.
 func (s *Session) HandleUnavailable(result history.Result) {
+	if result.Availability == history.Gone && s.isCompared.Load() {
+		s.repairer.reportPeerExpiry()
+	}
 	count := min(uint64(result.Last-result.First)+1, uint64(len(s.requested)))
 	for _, key := range s.requested[:count] {
 		if result.Availability != history.Gone {

@@ -102,7 +102,7 @@ func (s *Store) addUnscannedEntries(file logFile, scanned *scanResult) error {
 			placeholders = append(placeholders, listed)
 			continue
 		}
-		if _, err := s.readFrameBody(file, listed); err != nil {
+		if err := s.readFrameBody(file, listed, make([]byte, listed.length)); err != nil {
 			scanned.corrupt = append(scanned.corrupt, listed)
 		}
 		added, scanned.hasDamage = append(added, listed), true

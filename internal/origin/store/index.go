@@ -106,7 +106,12 @@ func (x *index) close() {
 
 // findRange returns the newest entry of each of the first limit keys in keys.
 func (x *index) findRange(keys Range, limit int) ([]entry, error) {
-	var entries []entry
+	return x.findRangeInto(nil, keys, limit)
+}
+
+// findRangeInto is findRange that reuses the memory of buffer.
+func (x *index) findRangeInto(buffer []entry, keys Range, limit int) ([]entry, error) {
+	entries := buffer[:0]
 	oldestMemtable := ^uint32(0)
 	runs, err := x.acquireSnapshot(func(table *memtable) {
 		found := table.getRange(keys)

@@ -82,8 +82,10 @@ func (l *logFiles) isObsoleteLocked(key Key, stored location) bool {
 func (l *logFiles) isLost(indexed entry) bool {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
-	return l.lost[indexed.key].file == indexed.file
+	return l.isLostLocked(indexed)
 }
+
+func (l *logFiles) isLostLocked(indexed entry) bool { return l.lost[indexed.key].file == indexed.file }
 
 func (l *logFiles) countLost() int {
 	l.mutex.RLock()
@@ -113,6 +115,10 @@ func (l *logFiles) clearDamage(appended []entry) {
 func (l *logFiles) locate(indexed entry) (logFile, State) {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
+	return l.locateLocked(indexed)
+}
+
+func (l *logFiles) locateLocked(indexed entry) (logFile, State) {
 	if indexed.file < l.retentionFloor || l.getDeletions().contains(indexed.key) || indexed.isExpiredPlaceholder() {
 		return logFile{}, Expired
 	}

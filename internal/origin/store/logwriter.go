@@ -21,13 +21,22 @@ type logWriter struct {
 	file        logFile
 	recordCount int
 	entries     entryWriter
+	fileTimeout <-chan time.Time // of Options.FileTime; nil without it
 }
 
 func (w *logWriter) run(batches <-chan *batch) {
-	for next := range batches {
-		w.finishBatch(next, w.writeBatch(next))
+	defer w.sealFile()
+	for {
+		select {
+		case next, isOpen := <-batches:
+			if !isOpen {
+				return
+			}
+			w.finishBatch(next, w.writeBatch(next))
+		case <-w.fileTimeout:
+			w.sealFile()
+		}
 	}
-	w.sealFile()
 }
 
 // finishBatch takes the result of writeBatch, and completes the batch's appends.
@@ -143,6 +152,9 @@ func (w *logWriter) createFile() error {
 		return fmt.Errorf("sync the directory after creating %s: %w", file.getName(), err)
 	}
 	w.handle, w.file, w.recordCount = handle, file, 0
+	if w.store.options.FileTime > 0 {
+		w.fileTimeout = time.After(w.store.options.FileTime)
+	}
 	return nil
 }
 

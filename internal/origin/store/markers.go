@@ -17,8 +17,24 @@ const (
 	identityNameFormat   = "store-%08x.v%d.identity" // random; two of them show that two stores were mixed
 )
 
-// createMarker creates an empty file durably.
-func createMarker(fileSystem FileSystem, name string) error {
+// rollbackGuardName makes release 0001eadc and earlier ones refuse to start: they take it for a retention marker of
+// another format version.
+const rollbackGuardName = "0000000000.v2.retention"
+
+// SetRollbackGuard durably states whether the disk has data that release 0001eadc would lose or wrongly serve.
+func SetRollbackGuard(fileSystem FileSystem, isNeeded bool) error {
+	_, err := fileSystem.GetFileSize(rollbackGuardName)
+	switch exists := err == nil; {
+	case isNeeded && !exists:
+		return CreateMarker(fileSystem, rollbackGuardName)
+	case !isNeeded && exists:
+		return fileSystem.RemoveFile(rollbackGuardName)
+	}
+	return nil
+}
+
+// CreateMarker creates an empty file durably.
+func CreateMarker(fileSystem FileSystem, name string) error {
 	marker, err := fileSystem.CreateFile(name, false)
 	if err == nil {
 		err = errors.Join(marker.Close(), fileSystem.SyncDirectory())
@@ -67,7 +83,7 @@ func (m *markerSet) addMarker(number uint32) error {
 	if m.insertNumber(number, false) {
 		return nil
 	}
-	err := createMarker(m.fileSystem, m.formatName(number))
+	err := CreateMarker(m.fileSystem, m.formatName(number))
 	m.insertNumber(number, err == nil)
 	return err
 }

@@ -35,6 +35,17 @@ func (o Orders) isKept(key Key) bool {
 	})
 }
 
+// RemoveKept returns o with only its deletions.
+func (o Orders) RemoveKept() Orders {
+	deletions := Orders{}
+	for stream, orders := range o {
+		if len(orders.Deleted) > 0 {
+			deletions[stream] = StreamOrders{Deleted: orders.Deleted}
+		}
+	}
+	return deletions
+}
+
 // SetOrders puts orders in force: once it returns, retention deletes no record that they keep. The store does not
 // persist them. The caller must not modify orders afterwards.
 func (s *Store) SetOrders(orders Orders) {

@@ -140,6 +140,9 @@ func (s *Store) isFileUnverified(number uint32) bool {
 // mayReplace reports whether record takes the place of other bytes in log file number. If both halls' copies are
 // unverified and one was acknowledged, the other hall lost it afterwards, and so has the later start.
 func (s *Store) mayReplace(record *Record, number uint32) bool {
+	if s.options.ReplacesRecords {
+		return true
+	}
 	return record.IsPeerCopy && s.isFileUnverified(number) && record.UnverifiedSince < s.unverifiedSince.Load()
 }
 

@@ -3,10 +3,11 @@ package store
 import (
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"io/fs"
 	"iter"
+	"slices"
+	"sync"
 	"syscall"
 )
 
@@ -30,24 +31,43 @@ type Entry struct {
 	State  State
 	// IsLost: it is Damaged, and the peer hall cannot deliver it either.
 	IsLost bool
+	// IsArchived is never set by a Store. It marks an entry of the archive's catalog.
+	IsArchived bool
 
 	indexed entry
 }
 
 // List returns the first limit entries of keys in ascending order. It reads only the index.
-func (s *Store) List(keys Range, limit int) ([]Entry, error) {
-	found, err := s.index.findRange(keys, limit)
-	entries := make([]Entry, len(found))
-	for i, indexed := range found {
-		entries[i] = s.describeEntry(indexed)
-	}
-	return entries, s.handleIndexError(err)
+func (s *Store) List(keys Range, limit int) ([]Entry, error) { return s.ListInto(nil, keys, limit) }
+
+var entryBuffers = sync.Pool{New: func() any { return new([]entry) }}
+
+// ListInto is List that reuses the memory of buffer.
+func (s *Store) ListInto(buffer []Entry, keys Range, limit int) (entries []Entry, err error) {
+	found := entryBuffers.Get().(*[]entry)
+	defer entryBuffers.Put(found)
+	*found, err = s.index.findRangeInto(*found, keys, limit)
+	return s.files.appendDescriptions(buffer[:0], *found), s.handleIndexError(err)
 }
 
 func (s *Store) describeEntry(indexed entry) Entry {
-	described := Entry{Key: indexed.key, Digest: indexed.digest, Size: int(indexed.length), State: s.files.getState(indexed), indexed: indexed}
-	described.IsLost = described.State == Damaged && (indexed.isLostPlaceholder() || s.files.isLost(indexed))
-	return described
+	var buffer [1]Entry
+	return s.files.appendDescriptions(buffer[:0], []entry{indexed})[0]
+}
+
+func (l *logFiles) appendDescriptions(entries []Entry, found []entry) []Entry {
+	entries = slices.Grow(entries, len(found))
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	for _, indexed := range found {
+		_, state := l.locateLocked(indexed)
+		isLost := state == Damaged && (indexed.isLostPlaceholder() || l.isLostLocked(indexed))
+		entries = append(entries, Entry{
+			Key: indexed.key, Digest: indexed.digest, Size: int(indexed.length), State: state, IsLost: isLost,
+			indexed: indexed,
+		})
+	}
+	return entries
 }
 
 // HasRetainedSegment reports whether the epoch of key has a segment that is neither expired nor deleted.
@@ -65,11 +85,19 @@ func (s *Store) HasRetainedSegment(key Key) (bool, error) {
 
 // IterateEntries yields the entries of keys in ascending order, reading the index in pages.
 func (s *Store) IterateEntries(keys Range) iter.Seq2[Entry, error] {
+	return IteratePages(s.ListInto, keys)
+}
+
+// IteratePages is Store.IterateEntries for any function like Store.ListInto.
+func IteratePages(
+	list func(buffer []Entry, keys Range, limit int) ([]Entry, error), keys Range,
+) iter.Seq2[Entry, error] {
 	const pageSize = 1024
 	return func(yield func(Entry, error) bool) {
+		var entries []Entry
 		for remaining := keys; ; {
-			entries, err := s.List(remaining, pageSize)
-			if err != nil {
+			var err error
+			if entries, err = list(entries, remaining, pageSize); err != nil {
 				yield(Entry{}, err)
 				return
 			}
@@ -103,9 +131,24 @@ func (s *Store) GetHighestEpoch() uint32 {
 // Read returns the record of an entry from List, after verifying its checksum. It fails with
 // ErrDamaged or ErrExpired if the bytes are not available.
 func (s *Store) Read(listed Entry) (*Record, error) {
+	return s.readRecord(listed, make([]byte, listed.indexed.length), s.readFrameBody)
+}
+
+// ReadInto is Read that leaves the encoded record in data, which has Entry.Size bytes, and nothing in the page cache.
+// The result aliases data.
+func (s *Store) ReadInto(listed Entry, data []byte) (*Record, error) {
+	return s.readRecord(listed, data, func(file logFile, indexed entry, data []byte) error {
+		if s.readUncached(file, indexed, data) && ComputeChecksum(data) == indexed.checksum {
+			return nil
+		}
+		return s.readFrameBody(file, indexed, data)
+	})
+}
+
+func (s *Store) readRecord(listed Entry, data []byte, readBody func(logFile, entry, []byte) error) (*Record, error) {
 	file, state := s.files.locate(listed.indexed)
 	if state == Present {
-		data, err := s.readFrameBody(file, listed.indexed)
+		err := readBody(file, listed.indexed, data)
 		if err == nil {
 			record, err := ParseRecord(data)
 			if err == nil && s.IsUnverified(listed) {
@@ -138,24 +181,28 @@ func (s *Store) requestRepair(indexed entry) bool {
 	return true
 }
 
-func (s *Store) readFrameBody(file logFile, indexed entry) ([]byte, error) {
-	data, err := s.readBytes(file, indexed, 0, int(indexed.length))
-	if err == nil && crc32.Checksum(data, castagnoli) != indexed.checksum {
-		return nil, ErrDamaged
+func (s *Store) readFrameBody(file logFile, indexed entry, data []byte) error {
+	err := s.readAt(file, indexed, 0, data)
+	if err == nil && ComputeChecksum(data) != indexed.checksum {
+		return ErrDamaged
 	}
-	return data, err
+	return err
 }
 
 // readBytes returns size bytes from offset of an encoded record.
 func (s *Store) readBytes(file logFile, indexed entry, offset, size int) ([]byte, error) {
+	data := make([]byte, size)
+	return data, s.readAt(file, indexed, offset, data)
+}
+
+func (s *Store) readAt(file logFile, indexed entry, offset int, data []byte) error {
 	handle, err := s.fileSystem.OpenFile(file.getName())
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer handle.Close()
-	data := make([]byte, size)
 	_, err = handle.ReadAt(data, int64(indexed.offset)+frameHeaderSize+int64(offset))
-	return data, err
+	return err
 }
 
 // maxHeaderReadSize covers the longest stream name and the header of a segment with the most renditions.

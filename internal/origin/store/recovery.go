@@ -85,6 +85,8 @@ func (s *Store) loadFileNames() (runFiles []runFile, floors []uint32, entryFiles
 		var version int
 		matches := func(format string, fields ...any) bool { return parseFileName(info.Name, format, fields...) }
 		switch {
+		case info.Name == rollbackGuardName:
+			continue
 		case matches(logNameFormat, &first, &second, &version):
 			if other := s.files.find(first); other.number != 0 {
 				return nil, nil, nil, newMixedStoreError(other.getName(), info.Name)

@@ -46,9 +46,9 @@ func (s *Store) applyRetention(now time.Time) error {
 	if flushedCount == 0 {
 		return err
 	}
-	files := s.files.list()
+	files, options := s.limitToArchived(s.files.list())
 	files = files[:min(len(files), maxExpiredFileCount)]
-	floor := selectRetentionFloor(files, s.files.getTotalBytes(), runs[flushedCount-1].lastFile, s.options, now)
+	floor := selectRetentionFloor(files, s.files.getTotalBytes(), runs[flushedCount-1].lastFile, options, now)
 	files = slices.DeleteFunc(files, func(file logFile) bool { return file.number >= floor })
 	var uncopied []Key
 	hasOrders := len(s.files.getDeletions().orders) > 0
@@ -74,7 +74,7 @@ func (s *Store) applyRetention(now time.Time) error {
 		alarm.Signal(s.flushSignal)
 		return nil
 	}
-	if err := createMarker(s.fileSystem, fmt.Sprintf(floorNameFormat, floor, formatVersion)); err != nil {
+	if err := CreateMarker(s.fileSystem, fmt.Sprintf(floorNameFormat, floor, formatVersion)); err != nil {
 		return err
 	}
 	alarm.Signal(s.flushSignal) // for further files, and for uncopiedMetadata

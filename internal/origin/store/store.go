@@ -48,6 +48,8 @@ type Options struct {
 	// Open scans. The defaults are 256 MiB and 32,768.
 	FileBytes   int64
 	FileRecords int
+	// FileTime, unless 0, also seals a log file that long after its first record.
+	FileTime time.Duration
 	// CommitInterval is the period in which at most one small commit starts. It bounds the
 	// fdatasync rate and the block padding. The default is 60 ms.
 	CommitInterval time.Duration
@@ -58,6 +60,11 @@ type Options struct {
 	GetClockLead func(now time.Time) (lead time.Duration, isKnown bool)
 	// KnowsOrders, if set, reports whether Store.SetOrders is up to date since the start. Retention waits for that.
 	KnowsOrders func() bool
+	// GetLastArchivedFile, if set, returns the number of the last log file that retention may delete. Such files are
+	// also deleted when the disk needs their space. It must not block.
+	GetLastArchivedFile func() uint32
+	// ReplacesRecords makes Append replace other bytes under its key, where it would fail with ErrConflict.
+	ReplacesRecords bool
 	// OnDamage is called when a read finds a damaged record. It must not block.
 	OnDamage func(Key)
 	// OnFileLoss is called when a log file turns out to be deleted or truncated. It must not block.

@@ -86,7 +86,7 @@ func TuneForLongPath(descriptor int) (hasBBR bool) {
 const distantRoundTrip = 45 * time.Millisecond
 
 // TuneAccepted selects BBR for a distant client before the TLS handshake, whose packets then open the window.
-func TuneAccepted(descriptor int) { selectBBRAbove(descriptor, distantRoundTrip) }
+func TuneAccepted(descriptor int) (hasBBR bool) { return selectBBRAbove(descriptor, distantRoundTrip) }
 
 func selectBBRAbove(descriptor int, roundTrip time.Duration) (hasBBR bool) {
 	info, err := GetTCPInfo(descriptor)

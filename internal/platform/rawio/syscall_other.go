@@ -44,7 +44,7 @@ func setLinger(descriptor int, onOff int32) {
 func Close(descriptor int) { syscall.Close(descriptor) }
 
 // TuneAccepted does nothing here.
-func TuneAccepted(int) {}
+func TuneAccepted(int) (hasBBR bool) { return false }
 
 // TuneForLongPath does nothing here.
 func TuneForLongPath(int) (hasBBR bool) { return false }

@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/vokalo-live/vokalo/internal/platform/prefetch"
 	"github.com/vokalo-live/vokalo/internal/platform/rawio"
 	"github.com/vokalo-live/vokalo/internal/platform/readiness"
 )
@@ -110,6 +111,16 @@ func (s *Socket) Release() (net.Conn, error) {
 }
 
 func (s *Socket) getCoalescing() *CoalescingConn { return s.secure.NetConn().(*CoalescingConn) }
+
+// ListObjects adds the objects that s points to.
+func (s *Socket) ListObjects(list *prefetch.List) {
+	if s.secure != nil {
+		coalescing := s.getCoalescing()
+		prefetch.AddObject(list, s.secure)
+		prefetch.AddObject(list, coalescing)
+		prefetch.AddObject(list, coalescing.Conn.(*transport))
+	}
+}
 
 // GetDescriptor returns the TCP socket. Only without TLS may the caller write to it.
 func (s *Socket) GetDescriptor() int { return int(s.descriptor) }

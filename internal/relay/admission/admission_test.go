@@ -59,6 +59,7 @@ func (c *testCluster) tick() {
 		id := fmt.Sprint("edge-", index)
 		c.relays[id].FillReport(&report)
 		loads.Relays = append(loads.Relays, topology.RelayLoad{NodeID: id, Free: report.Free, ReserveFree: report.ReserveFree, Spare: report.Spare, Refill: report.Refill, ServedWait: report.ServedWait})
+		loads.Queue.Add(&report)
 		loads.QueuedRate, loads.ReserveUsed, loads.Refill = loads.QueuedRate+report.QueuedRate, loads.ReserveUsed+report.ReserveUsed+report.DisplacedRate, loads.Refill+report.Refill
 	}
 	for _, relay := range c.relays {

@@ -2,66 +2,17 @@ package admission
 
 import (
 	"math"
-	"time"
 
 	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 )
 
 const (
-	// rateSmoothing is the time constant of every measured rate of requests and departures.
-	rateSmoothing = 2 * time.Second
-	// A surge has ended once demand has not grown for surgeEndTicks. That shows seconds before its smoothed growth decays.
-	surgeEndTicks = int(3 * time.Second / TickInterval)
-	// demandHorizon is how far ahead demand is expected, and how long past demand counts.
-	demandHorizon = 10 * time.Second
 	// maxSmallStreamLoadShare of a relay's maximum viewer rate is within the slack of the others' reserves.
 	maxSmallStreamLoadShare = 0.1
-	// Subscriptions that end are expected back for parentHoldTicks: what a failure frees is not free.
-	parentHoldTicks = int(demandHorizon / TickInterval)
 )
 
 // addedViewerLoad is the priorities at which viewers add to a relay's load although they could wait.
 const addedViewerLoad = ledger.NewViewerLoad | 1<<ledger.PriorityBalance
-
-// forecast is the load that the relay expects, besides its entries.
-type forecast struct {
-	lastDemand          float64
-	spilled, released   float64                // since the latest tick
-	growth, releaseRate float64                // smoothed, per second
-	recentGrowths       [surgeEndTicks]float64 // of demand in the latest ticks, newest first
-
-	parentRates   [parentHoldTicks]float64 // at the latest ticks
-	position      int
-	maxParentRate float64
-}
-
-func (c *Controller) advanceForecast(elapsed time.Duration) {
-	f, viewers := &c.forecast, c.ledger.GetViewerTotal()
-	smooth := func(rate *float64, amount float64, timeConstant time.Duration) {
-		*rate += ledger.GetSmoothingWeight(elapsed, timeConstant) * (amount/elapsed.Seconds() - *rate)
-	}
-	demand := viewers.Rate + viewers.Deficit + c.queue.total.rate
-	smooth(&f.growth, demand-f.lastDemand+f.spilled, rateSmoothing)
-	copy(f.recentGrowths[1:], f.recentGrowths[:])
-	f.recentGrowths[0] = demand - f.lastDemand + f.spilled
-	smooth(&f.releaseRate, f.released, rateSmoothing)
-	c.observeService(elapsed)
-	f.lastDemand = demand
-	f.spilled, f.released = 0, 0
-
-	f.position = (f.position + 1) % parentHoldTicks
-	f.parentRates[f.position] = c.ledger.GetTotal(ledger.KindSubscriptions).Rate
-	f.maxParentRate = 0
-	for _, rate := range f.parentRates {
-		f.maxParentRate = max(f.maxParentRate, rate)
-	}
-}
-
-// getGrowth returns the expected growth of demand per second.
-func (f *forecast) getGrowth() float64 {
-	recentTime := time.Duration(surgeEndTicks) * TickInterval
-	return max(min(f.growth, sumRates(f.recentGrowths[:])/recentTime.Seconds()), 0)
-}
 
 // GetFree returns the rate that requests of priority may take now. It is negative above that priority's limit.
 func (c *Controller) GetFree(priority ledger.Priority) float64 {

@@ -41,6 +41,7 @@ type peer struct {
 	penaltyShare float64 // 1 less its health factor, by the latest hint
 	// reserveFree is from the latest loads; hasLoad is false if they omit the peer.
 	reserveFree float64
+	resumeFree  float64 // the part of it that the site's link carries too
 	hasLoad     bool
 }
 
@@ -99,7 +100,11 @@ type cluster struct {
 	lateMoveBudget            float64
 	cloudFreePerRelay         float64
 	queuedRatePerRelay        float64
-	nextCapacityAt            time.Time
+
+	queue          topology.QueueHint
+	usableFree     float64       // the part of queue.FreeRate that is not in pieces smaller than a viewer
+	reserveUsed    float64       // see topology.Loads
+	minOrderedWait time.Duration // see isOvertaking
 
 	upgradableBefore, upgradedBefore time.Time // see GetUpgradeTimes
 }
@@ -175,10 +180,7 @@ func (c *Controller) SetLoads(loads *topology.Loads) {
 
 func (c *Controller) setLoads(loads *topology.Loads) {
 	k := &c.cluster
-	k.loadsAt, k.nextCapacityAt = loads.ReceivedAt, time.Time{}
-	if loads.NextCapacityIn > 0 {
-		k.nextCapacityAt = loads.ReceivedAt.Add(loads.NextCapacityIn)
-	}
+	k.loadsAt, k.queue, k.reserveUsed = loads.ReceivedAt, loads.Queue, loads.ReserveUsed
 	// An upgrade follows the others' knowledge of it by one hint.
 	k.upgradableBefore = k.upgradedBefore
 	if loads.UpgradedBefore.After(k.upgradedBefore) {
@@ -220,7 +222,7 @@ func (c *Controller) fillPools(loads *topology.Loads, senders senderCounts) {
 		if p == nil || c.isUnusable(p) {
 			continue
 		}
-		p.hasLoad, p.reserveFree = true, load.ReserveFree
+		p.hasLoad, p.reserveFree, p.resumeFree = true, load.ReserveFree, load.ReserveFree
 		spillIndex := c.getSpillIndex(p)
 		k.spill[spillIndex].add(p, load.Free-minSpillShare*p.EgressRate)
 		k.gateways[slices.Index(gatewayTiers[:], p.Tier)].add(p, p.getFree(ledger.PrioritySeller))
@@ -229,7 +231,8 @@ func (c *Controller) fillPools(loads *topology.Loads, senders senderCounts) {
 		k.refill.add(p, min(unreserved, maxRefillShare*p.EgressRate))
 		k.unreserved.add(p, unreserved)
 		if p.Tier == topology.TierCentral {
-			k.resume.add(p, loads.SiteLink.LimitResumeRate(load.ReserveFree))
+			p.resumeFree = loads.SiteLink.LimitResumeRate(load.ReserveFree)
+			k.resume.add(p, p.resumeFree)
 			k.centralDrain.add(p, loads.SiteLink.LimitResumeRate(p.getFree(ledger.PriorityDrain)))
 			continue
 		}
@@ -272,7 +275,7 @@ func (c *Controller) setBudgets(loads *topology.Loads, senders senderCounts) {
 	k.rebalance.budget = min(rebalanceFactor*(k.rebalance.getTotal()-k.queuedRatePerRelay), maxRebalanceShare*linkRate)
 	k.lateMoveBudget = maxLateMoveShare * linkRate
 	c.planRefill(loads, sampleCount, relayCount)
-	c.planTransfers(loads, min(sampleCount/relayCount, 1))
+	c.planOrder(loads, senders)
 	k.outsideSite.budget, k.centralDrain.budget = k.outsideSite.getTotal(), k.centralDrain.getTotal()
 	k.unreserved.budget = k.unreserved.getTotal()
 	k.drain.budget = drainFactor * k.drain.getTotal()
@@ -306,14 +309,6 @@ func (k *cluster) countSenders(loads *topology.Loads) senderCounts {
 	return counts
 }
 
-// GetUpgradeTimes returns two readings of the ticket clock. An HLS session that began before upgradable may be upgraded
-// now. One that began after upgraded has been upgraded by no relay.
-func (c *Controller) GetUpgradeTimes() (upgradable, upgraded time.Time) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.cluster.upgradableBefore, c.cluster.upgradedBefore
-}
-
 // refreshStaleLoads keeps spilling possible, at a low rate, while the directory is down.
 func (c *Controller) refreshStaleLoads(now time.Time) {
 	if now.Sub(c.cluster.loadsAt) < staleLoadsAge {
@@ -322,6 +317,10 @@ func (c *Controller) refreshStaleLoads(now time.Time) {
 	// Backdated, so that the assumption is renewed every second.
 	loads := topology.Loads{ReceivedAt: now.Add(time.Second - staleLoadsAge)}
 	loads.Refill = max(c.ledger.GetFree(ledger.PriorityBalance), 0) * float64(len(c.cluster.peers)+1)
+	loads.Queue.Add(&topology.Report{
+		Waits: c.queue.computeWaits(), TurnoverRate: int64(c.forecast.turnoverRate),
+		Free: max(c.getFree(ledger.PriorityCrowd), 0), ViewerRate: c.ledger.GetViewerTotal().Rate,
+	})
 	for _, p := range c.cluster.peers {
 		free := assumedFreeShare * p.EgressRate
 		loads.Relays = append(loads.Relays, topology.RelayLoad{NodeID: p.ID, Free: free, ReserveFree: free + p.getReserve()})

@@ -11,6 +11,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/healthscore"
 	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 	"github.com/vokalo-live/vokalo/internal/sitelink"
+	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -67,8 +68,11 @@ type Controller struct {
 	accepting bool
 	sealed    bool // the relay is empty, and admits nothing again
 	tickedAt  time.Time
+	// unreachableAt is when a native viewer was last closed as unreachable.
+	unreachableAt time.Time
 
-	resumeCount int // see topology.Report
+	resumeCount       int     // see topology.Report
+	uncleanExitCredit float64 // the rate of the unreachable viewers that need no hold
 
 	forecast   forecast
 	refill     refill
@@ -87,7 +91,7 @@ type Controller struct {
 	gatherWeights gatherWeights
 	hintedAt      time.Time // of the latest loads from the directory
 
-	upgradeStep time.Time // see SetUpgradeStep
+	upgradeBacklog *topology.UpgradeBacklog // see SetWaitingUpgrades
 }
 
 // NewController returns the controller of relay self. It admits nobody until SetAccepting.
@@ -120,11 +124,13 @@ func (c *Controller) SetAccepting(accepting bool) {
 }
 
 // Seal closes the relay for good if it has no client, and reports whether this call did so.
-// Every client has an entry before it attaches, so none can attach afterwards.
+// Every client has an entry before it attaches, so none can attach afterwards. A viewer whose acknowledgements are
+// lost may have been receiving until it was closed, so it counts until its own timeout.
 func (c *Controller) Seal() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.sealed || c.countClients() > 0 {
+	mayHaveViewer := !c.unreachableAt.IsZero() && c.tickedAt.Sub(c.unreachableAt) <= timing.ViewerSilenceTimeout
+	if c.sealed || c.countClients() > 0 || mayHaveViewer {
 		return false
 	}
 	c.sealed, c.accepting = true, false
@@ -178,8 +184,7 @@ func (c *Controller) Tick(now time.Time, evidence *ledger.Evidence) ledger.Estim
 	c.tickets.advance(now)
 	c.advanceForecast(elapsed)
 	c.renewHolds()
-	c.queue.allStreams.setMinimumWait(c.getSupply(ledger.PriorityCrowd))
-	c.queue.smallStreams.setMinimumWait(c.getSupply(ledger.PriorityNewcomer))
+	c.setMinimumWaits()
 	return estimates
 }
 
@@ -206,17 +211,16 @@ func (c *Controller) FillReport(report *topology.Report) {
 	report.Broadcasters = c.ledger.GetTotal(ledger.KindSeller).Count
 	report.Encoders = c.ledger.GetTotal(ledger.KindEncoder).Count
 	report.QueuedRate, report.UnansweredRate = c.queue.total.rate, c.getUnansweredRate()
+	report.Waits, report.TurnoverRate = c.queue.computeWaits(), int64(c.forecast.turnoverRate)
 	report.QueuedViewers, report.QueuedBroadcasters = c.queue.total.viewerCount, c.queue.total.broadcasterCount
 	if !c.cluster.upgradedBefore.IsZero() {
 		report.UpgradedBefore = c.cluster.upgradedBefore.UnixMilli()
 	}
-	if !c.upgradeStep.IsZero() {
-		report.UpgradeStep = c.upgradeStep.UnixMilli()
-	}
+	report.UpgradeBacklog = c.upgradeBacklog
 	if !c.accepting {
 		return
 	}
-	report.UpgradeFree = max(c.getFree(ledger.PriorityUpgrade), 0)
+	report.UpgradeFree = c.getUpgradeFree()
 	report.Free = c.getAdvertisedCapacity()
 	report.ReserveUsed = c.getReserveUsed()
 	report.DomainReserve = c.ledger.SumHolds(ledger.HoldDomainReserve)
@@ -228,15 +232,8 @@ func (c *Controller) FillReport(report *topology.Report) {
 	report.Refill = max(c.getFree(ledger.PriorityBalance)-viewers.LoweredRate, 0)
 	report.Spare = min(max(c.getFree(ledger.PriorityUpgrade)-viewers.Deficit, 0), report.Free)
 	if c.ledger.GetRedirectRate() >= minTransferCount {
-		report.ServedWait = c.findServedWait(spareRetryRate)
+		report.ServedWait = c.findServedWait()
 	}
-}
-
-// SetUpgradeStep sets topology.Report.UpgradeStep to a reading of the ticket clock, or clears it with the zero time.
-func (c *Controller) SetUpgradeStep(stepTime time.Time) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.upgradeStep = stepTime
 }
 
 // CountViewers returns the number of viewers of each stream that has any.

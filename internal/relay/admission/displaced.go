@@ -120,8 +120,17 @@ func (c *Controller) screenInLargeLoss(
 // fill together, so a search that has failed at them returns to the margin of an edge.
 func (c *Controller) drawSurvivor(client *Client, rate float64) *peer {
 	isAlive := func(p *peer) bool { return computeTag(p.hash) != client.Previous && !c.isUnusable(p) }
-	hasCapacity := func(p *peer) bool { return isAlive(p) && p.reserveFree >= rate }
-	survivor := c.cluster.resume.drawMatching(c.random, hasCapacity)
+	hasCapacity := func(p *peer) bool { return isAlive(p) && p.resumeFree >= rate }
+	left := c.cluster.findPeer(client.Previous)
+	survivor := c.cluster.resume.drawBest(c.random, func(p *peer) int {
+		switch {
+		case !hasCapacity(p):
+			return rankIneligible
+		case left == nil:
+			return 0
+		}
+		return p.CountSharedRisks(left.Node) // a relay that is cut off with it still answers probes
+	})
 	if survivor == nil || isCentral(survivor.Node) {
 		survivor = cmp.Or(c.drawWithheldTarget(client, rate), survivor)
 	}

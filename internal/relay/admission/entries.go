@@ -58,6 +58,7 @@ func (c *Controller) Release(entry *ledger.Entry) {
 func (c *Controller) recordDeparture(viewer *ledger.Entry) {
 	if viewer.AskedAt.IsZero() { // a move frees nothing in the cluster
 		c.forecast.released += viewer.Rate
+		c.earnUncleanExitCredit(viewer.Rate)
 		c.audiences.recordSession(c.tickedAt.Sub(viewer.OpenedAt))
 	}
 	c.recordRelease(viewer.Rate)

@@ -12,36 +12,51 @@ import (
 const (
 	// minCostlyRoundTrip is the round trip from which a redirect delays the first picture noticeably.
 	minCostlyRoundTrip = 10 * time.Millisecond
+	// From minDistantRoundTrip on, a redirect takes about a quarter of a second or more.
+	minDistantRoundTrip = 45 * time.Millisecond
 	// Copies may take maxCopyShare of the central relays' links.
 	maxCopyShare = 0.5
-	// gatherHoldTime follows a shortage. Gathering itself ends that, and would otherwise be switched on and off.
+	// Copies below idleCopyShare of those links are taken not to fill a site's link that has no measurement.
+	idleCopyShare = 0.02
+	// Gathering itself ends a shortage, and would be switched on and off. So each hint of a shortage adds
+	// gatherHoldStep to it, up to gatherHoldTime. One burst then costs the viewers only seconds of redirects.
+	gatherHoldStep = 5 * time.Second
 	gatherHoldTime = 5 * time.Minute
 )
 
 // copySupply is what the hints show of the site's capacity for further copies.
 type copySupply struct {
-	isMeasured bool
-	// shortUntil is gatherHoldTime after the latest sign of a shortage.
+	isKnown bool
+	// shortUntil is when the gathering after a shortage ends.
 	shortUntil time.Time
 }
 
 func (c *Controller) observeCopySupply(loads *topology.Loads) {
 	hint := &loads.SiteLink
-	c.copySupply.isMeasured = hint.IsMeasured
 	centralRate := 0.0
 	for _, p := range c.cluster.peers {
 		if p.Tier == topology.TierCentral {
 			centralRate += p.EgressRate
 		}
 	}
+	// The measurement needs two subscribers at one central relay, which a cluster with few copies lacks.
+	c.copySupply.isKnown = hint.IsMeasured || float64(hint.CopyRate) < idleCopyShare*centralRate
 	if sitelink.IsQueueing(&hint.SiteLinkUse) || float64(hint.CopyRate) > maxCopyShare*centralRate {
-		c.copySupply.shortUntil = loads.ReceivedAt.Add(gatherHoldTime)
+		remainingTime := max(c.copySupply.shortUntil.Sub(loads.ReceivedAt), 0)
+		c.copySupply.shortUntil = loads.ReceivedAt.Add(min(remainingTime+gatherHoldStep, gatherHoldTime))
 	}
 }
 
 // prefersOwnCopy reports whether a copy for n is cheaper than its redirect.
 func (c *Controller) prefersOwnCopy(n *newcomer) bool {
 	isHintFresh := c.tickedAt.Sub(c.hintedAt) < staleLoadsAge
-	hasSpareCopies := isHintFresh && c.copySupply.isMeasured && c.tickedAt.After(c.copySupply.shortUntil)
+	hasSpareCopies := isHintFresh && c.copySupply.isKnown && c.tickedAt.After(c.copySupply.shortUntil)
 	return n.RoundTrip >= minCostlyRoundTrip && hasSpareCopies
+}
+
+// sparesRedirect reports whether n needs only its own rate to be free, and not a typical newcomer's.
+// The latter keeps the order where newcomers wait. Elsewhere it would just send n to another relay.
+func (c *Controller) sparesRedirect(n *newcomer) bool {
+	hasQueue := n.Waited > 0 || c.queue.total.rate > 0 || c.cluster.queuedRatePerRelay > 0
+	return n.RoundTrip >= minDistantRoundTrip && n.rendition == 0 && !hasQueue && !c.ledger.IsLate()
 }

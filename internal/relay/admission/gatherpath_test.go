@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -13,26 +14,69 @@ func TestDistantViewerIsGatheredOnlyWhileCopiesMayBeScarce(t *testing.T) {
 	if c.joinSmallStream(t, "edge-0") == "edge-0" {
 		entry = c.relays["edge-1"]
 	}
+	c.view.Nodes["central"] = &topology.Node{
+		ID: "central", Role: topology.RoleRelay, Tier: topology.TierCentral, EgressRate: testRate,
+		Alive: true, State: topology.StateActive,
+	}
+	entry.SetView(c.view)
 	const distant = 70 * time.Millisecond
 	quiet := topology.SiteLinkUse{IsMeasured: true}
-	for index, step := range []struct {
+	queueing := topology.SiteLinkUse{IsMeasured: true, QueueShare: 0.5}
+	type step struct {
 		elapsed, roundTrip time.Duration
 		use                topology.SiteLinkUse
 		expected           Action
-	}{
-		{time.Second, distant, topology.SiteLinkUse{}, Redirect},
+	}
+	steps := []step{
+		{time.Second, distant, topology.SiteLinkUse{CopyRate: testRate / 10}, Redirect},
+		{time.Second, distant, topology.SiteLinkUse{}, Subscribe},
 		{time.Second, distant, quiet, Subscribe},
 		{time.Second, time.Millisecond, quiet, Redirect},
-		{time.Second, distant, topology.SiteLinkUse{IsMeasured: true, QueueShare: 0.5}, Redirect},
-		{gatherHoldTime / 2, distant, quiet, Redirect},
-		{gatherHoldTime, distant, quiet, Subscribe},
-	} {
+		{time.Second, distant, queueing, Redirect},
+		{gatherHoldStep / 2, distant, quiet, Redirect},
+		{gatherHoldStep, distant, quiet, Subscribe},
+	}
+	for range 200 {
+		steps = append(steps, step{time.Second, distant, queueing, Redirect})
+	}
+	steps = append(steps,
+		step{gatherHoldTime / 2, distant, quiet, Redirect}, step{gatherHoldTime * 3 / 5, distant, quiet, Subscribe})
+	for index, step := range steps {
 		c.now = c.now.Add(step.elapsed)
 		c.tick()
 		entry.SetLoads(&topology.Loads{ReceivedAt: c.now, SiteLink: topology.SiteLinkHint{SiteLinkUse: step.use}})
 		request := ViewerRequest{Client: Client{Stream: "small"}, RoundTrip: step.roundTrip}
 		if action := entry.AdmitViewer(c.now, &request).Action; action != step.expected {
 			t.Errorf("at step %d, the action is %v, expected %v", index, action, step.expected)
+		}
+	}
+}
+
+func TestDistantNewcomerNeedsOnlyItsOwnRateUnlessOthersWait(t *testing.T) {
+	const distant, near, lowRate = minDistantRoundTrip, time.Millisecond, 0.001 * testRate
+	type step struct {
+		roundTrip time.Duration
+		expected  Action
+	}
+	for name, test := range map[string]struct {
+		freeRate float64 // beside the hold for offline viewers
+		steps    []step
+	}{
+		"less than a typical rate is free": {3 * lowRate, []step{{distant, Admit}, {near, Queue}, {distant, Queue}}},
+		"offline viewers need the rest":    {lowRate / 2, []step{{distant, Queue}}},
+	} {
+		c := newTestCluster(1, 1)
+		relay := c.relays["edge-0"]
+		request := ViewerRequest{Client: Client{Stream: "star", Pinned: true}, Rates: []float64{100 * lowRate}}
+		request.Cost.Kind = ledger.KindViewer
+		relay.AdmitViewer(c.now, &request) // sets the typical rate
+		heldRate := relay.GetFree(ledger.PriorityNewcomer) - test.freeRate
+		relay.HoldForResume(&ledger.Entry{Cost: ledger.Cost{Rate: heldRate}})
+		for index, step := range test.steps {
+			request.RoundTrip, request.Rates = step.roundTrip, []float64{lowRate}
+			if action := relay.AdmitViewer(c.now, &request).Action; action != step.expected {
+				t.Errorf("%s: at step %d, the action is %v, expected %v", name, index, action, step.expected)
+			}
 		}
 	}
 }

@@ -19,6 +19,9 @@ const (
 	// A client that has not followed a handoff is asked again after askInterval, or in a drain or an urgent
 	// demand after leavingTime.
 	askInterval = 3 * time.Second
+	// A relay whose viewers wait for upgrades frees startHeadroomShare of its link beyond them. Its next newcomers
+	// would otherwise start low too, while other relays are half empty.
+	startHeadroomShare = 0.02
 )
 
 // Move is a handoff that the caller of PlanMoves must pass to Session.Move.
@@ -178,7 +181,7 @@ func (c *Controller) getViewerSurplus() demand {
 		surplus.rate = min(viewers.Rate+viewers.Deficit, c.cluster.rebalance.budget)
 	case viewers.Deficit > 0:
 		free := min(c.ledger.GetFree(ledger.PriorityUpgrade), c.getFree(ledger.PriorityBalance))
-		surplus.rate = max(surplus.rate, viewers.Deficit-free)
+		surplus.rate = max(surplus.rate, viewers.Deficit+startHeadroomShare*c.ledger.GetLinkRate()-free)
 	}
 	return surplus
 }

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -49,6 +50,24 @@ func TestOverloadMovesAViewerAtOnce(t *testing.T) {
 	}
 	if moves, _ := c.runMoves(TickInterval); len(moves) == 0 || moves[0].Handoff.Reason != wire.HandoffOverload {
 		t.Fatalf("got the moves %v, expected some for overload", moves)
+	}
+}
+
+func TestOverloadMovesViewersWithinTheRackOnlyIfNoOtherHasCapacity(t *testing.T) {
+	for _, rackSize := range []int{4, 6} {
+		c := newSpreadCluster(6, func(index int, node *topology.Node) { node.Rack = fmt.Sprint(index / rackSize) })
+		for range 100 {
+			c.addViewer("edge-0", "new", ledger.KindViewer, 0.01*testRate)
+		}
+		moves, _ := c.runMoves(TickInterval)
+		if len(moves) == 0 {
+			t.Errorf("with racks of %d, no viewer moved", rackSize)
+		}
+		for _, move := range moves {
+			if rack := c.view.Nodes[move.Handoff.URL].Rack; rackSize < 6 && rack == "0" {
+				t.Errorf("a viewer moved to %s in the own rack", move.Handoff.URL)
+			}
+		}
 	}
 }
 

@@ -18,7 +18,12 @@ type newcomer struct {
 
 	priority              ledger.Priority
 	hasReachedMinimumWait bool
+	// isPassing says that it passes the queue of a dominant stream.
+	isPassing bool
 }
+
+// isUnavailable reports whether this relay's sources have refused its rendition.
+func (n *newcomer) isUnavailable() bool { return n.Rates != nil && n.Unavailable.Has(n.rendition) }
 
 func (n *newcomer) mayRedirect() bool { return !n.Pinned && n.Hops < maxJoinHops }
 
@@ -34,7 +39,7 @@ func (c *Controller) admitNewViewer(now time.Time, request *ViewerRequest) Decis
 	if target := c.selectGatherTarget(&n); target != nil {
 		return Decision{Action: Redirect, URL: target.PublicURL}
 	}
-	n.priority, n.hasReachedMinimumWait = c.checkQueueOrder(&n)
+	c.checkQueueOrder(&n)
 	if decision, fits := c.reserveCapacity(now, &n); fits {
 		return decision
 	}
@@ -47,7 +52,7 @@ func (c *Controller) admitNewViewer(now time.Time, request *ViewerRequest) Decis
 	case request.CanOverflow:
 		return Decision{Action: Queue, RetryAfter: minRetryAfter}
 	}
-	return c.enqueue(now, queueSize{rate: n.requestedRate, viewerCount: 1}, request.Client)
+	return c.enqueueNewcomer(now, &n)
 }
 
 // selectRendition starts a viewer low if it accepts that, unless its upgrade and all earlier ones would fit.
@@ -55,7 +60,8 @@ func (c *Controller) selectRendition(n *newcomer) int {
 	if !n.AcceptLower || c.settings.DisableAdmitLow {
 		return n.Requested
 	}
-	if c.getFree(ledger.PriorityUpgrade) < n.requestedRate+c.ledger.GetViewerTotal().Deficit {
+	fitsUpgrades := c.getFree(ledger.PriorityUpgrade) >= n.requestedRate+c.ledger.GetViewerTotal().Deficit
+	if !fitsUpgrades || c.isFillingWithinTick() {
 		return n.findAvailableRendition(0)
 	}
 	return n.findAvailableRendition(n.Requested)
@@ -66,6 +72,7 @@ func (c *Controller) recordArrival(n *newcomer) {
 	if n.IsRepeated {
 		return
 	}
+	c.recordLowestRate(n)
 	c.popularity.record(n.streamHash)
 	c.queue.allStreams.recordArrival(n.Waited, n.cost.Rate)
 	if !c.popularity.isDominant(n.streamHash) {
@@ -74,18 +81,20 @@ func (c *Controller) recordArrival(n *newcomer) {
 }
 
 // checkQueueOrder lets the viewers of other streams pass those of dominant streams, with a little capacity of their own.
-func (c *Controller) checkQueueOrder(n *newcomer) (priority ledger.Priority, hasReachedMinimumWait bool) {
-	if c.popularity.isDominant(n.streamHash) {
-		return ledger.PriorityCrowd, c.queue.allStreams.hasWaitedEnough(n.Waited)
+func (c *Controller) checkQueueOrder(n *newcomer) {
+	order := &c.queue.allStreams
+	n.priority = ledger.PriorityCrowd
+	if !c.popularity.isDominant(n.streamHash) {
+		order, n.priority = &c.queue.smallStreams, ledger.PriorityNewcomer
+		n.isPassing = c.popularity.hasDominantStream()
 	}
-	return ledger.PriorityNewcomer, c.queue.smallStreams.hasWaitedEnough(n.Waited)
+	n.hasReachedMinimumWait = order.hasWaitedEnough(n.Waited, c.isOvertaking(n))
 }
 
 // reserveCapacity returns an Admit or Subscribe decision if the viewer fits at this relay.
 func (c *Controller) reserveCapacity(now time.Time, n *newcomer) (decision Decision, fits bool) {
 	isCostKnown := n.Rates != nil
-	isUnavailable := isCostKnown && n.Unavailable.Has(n.rendition)
-	if !c.accepting || isUnavailable {
+	if !c.accepting || n.isUnavailable() {
 		return Decision{}, false
 	}
 	isRevoking := !isAdmissionDisabled && !c.hasCapacityForNewcomer(n, 0)
@@ -98,8 +107,11 @@ func (c *Controller) reserveCapacity(now time.Time, n *newcomer) (decision Decis
 	if !isCostKnown || n.Unreserved.Has(n.rendition) { // the status alone may show that the stream is not on air
 		return Decision{Action: Subscribe, Rendition: n.rendition}, true
 	}
-	if n.Waited > 0 {
-		c.queue.service.newlyServed += n.requestedRate
+	if n.isPassing {
+		c.forecast.passed += n.cost.Rate
+	}
+	if c.isOvertaking(n) {
+		c.queue.recordOvertaking(n.cost.Rate)
 	}
 	if isRevoking {
 		c.revocable.takenRate += n.cost.Rate
@@ -118,7 +130,7 @@ func (c *Controller) hasCapacityForNewcomer(n *newcomer, revocableRate float64) 
 	}
 	cost := n.cost
 	requiredRate := max(c.ledger.GetTypicalRate(), cost.Rate/2)
-	if n.priority == ledger.PriorityNewcomer && c.popularity.hasDominantStream() {
+	if n.isPassing {
 		// The typical rate is then the dominant stream's, and can exceed all that is kept for the others.
 		keptRate := c.getSmallStreamRate()
 		if n.Rates != nil {
@@ -129,6 +141,12 @@ func (c *Controller) hasCapacityForNewcomer(n *newcomer, revocableRate float64) 
 		}
 	}
 	free := c.getFree(n.priority) + revocableRate
+	if c.sparesRedirect(n) {
+		requiredRate = min(requiredRate, cost.Rate)
+	}
+	if c.isOvertaking(n) {
+		free -= c.getOlderTicketsHold()
+	}
 	if free <= 0 || free < requiredRate {
 		return false
 	}
@@ -141,7 +159,7 @@ func (c *Controller) selectRedirect(n *newcomer) *peer {
 	if !n.mayRedirect() {
 		return nil
 	}
-	if n.hasReachedMinimumWait || !c.accepting {
+	if n.hasReachedMinimumWait && !c.isOvertaking(n) || !c.accepting {
 		target := c.selectNextGatherTarget(n)
 		if target == nil {
 			target = c.drawSpillTarget(n.cost.Rate)
@@ -159,7 +177,7 @@ func (c *Controller) selectRedirect(n *newcomer) *peer {
 		return nil
 	case n.Waited == 0:
 		return c.drawQueueTarget()
-	case n.priority == ledger.PriorityCrowd, !c.popularity.hasDominantStream():
+	case !n.isPassing:
 		return c.drawTransferTarget(n.Waited, n.cost.Rate)
 	}
 	return nil

@@ -11,6 +11,7 @@ type queuedViewer struct {
 	relayID            string
 	arrivedAt, retryAt time.Time
 	isAdmitted         bool
+	hopCount           int // with which it arrives
 }
 
 // queuedAudience is native viewers that retry at their hints, where they were queued.
@@ -50,7 +51,7 @@ func (a *queuedAudience) runFor(duration time.Duration) {
 			if v.isAdmitted || v.retryAt.After(a.now) {
 				continue
 			}
-			client := Client{Stream: "star", Waited: a.now.Sub(v.arrivedAt)}
+			client := Client{Stream: "star", Waited: a.now.Sub(v.arrivedAt), Hops: v.hopCount}
 			id, decision := a.join(v.relayID, ViewerRequest{Client: client, Cost: ledger.Cost{Kind: ledger.KindViewer}, Rates: testRates, Requested: 2})
 			if id != v.relayID && client.Waited > 0 {
 				a.transferCount++
@@ -95,5 +96,68 @@ func TestTicketsOfEqualAgeStayAtTheirRelays(t *testing.T) {
 	a.addViewers("edge-1", 1)
 	if a.runFor(2 * time.Minute); a.transferCount != 0 {
 		t.Errorf("%d retries were redirected, expected none", a.transferCount)
+	}
+}
+
+// releaseAll makes a relay look like a new one, in a way that is no sudden loss.
+func releaseAll(relay *Controller, entries []*ledger.Entry) {
+	for _, entry := range entries {
+		relay.SkipReleaseHold(entry)
+		relay.Release(entry)
+	}
+}
+
+func TestNewCapacityGoesToTheClustersOldestTickets(t *testing.T) {
+	const oldCount, capacityCount = 80, 46
+	for _, youngRelayID := range []string{"edge-1", "edge-4"} {
+		for seed := range uint64(5) {
+			a, entries := newQueuedAudience(5, seed)
+			a.addViewers("edge-0", oldCount/2)
+			a.addViewers("edge-2", oldCount/2)
+			a.runFor(15 * time.Second)
+			a.addViewers(youngRelayID, 300)
+			a.runFor(time.Second)
+			releaseAll(a.relays["edge-4"], entries["edge-4"][:capacityCount])
+			a.runFor(7 * time.Second)
+			oldAdmitted, youngAdmitted := countAdmitted(a.viewers[:oldCount]), countAdmitted(a.viewers[oldCount:])
+			if youngAdmitted > capacityCount/10 || oldAdmitted+youngAdmitted < capacityCount-1 {
+				t.Errorf("seed %d: capacity for %d admitted %d old tickets and %d that are 15 s younger, at %s",
+					seed, capacityCount, oldAdmitted, youngAdmitted, youngRelayID)
+			}
+		}
+	}
+}
+
+func TestCapacityThatOlderTicketsDoNotTakeGoesToYoungerOnes(t *testing.T) {
+	const capacityCount = 20
+	a, entries := newQueuedAudience(2, 1)
+	a.addViewers("edge-0", 50)
+	a.runFor(15 * time.Second)
+	for _, v := range a.viewers {
+		v.hopCount = maxJoinHops
+	}
+	a.addViewers("edge-1", 50)
+	releaseAll(a.relays["edge-1"], entries["edge-1"][:capacityCount])
+	a.runFor(time.Duration(orderHoldTicks)*TickInterval + 2*time.Second)
+	if count := countAdmitted(a.viewers); count < capacityCount-1 {
+		t.Errorf("%d viewers were admitted, expected %d", count, capacityCount)
+	}
+}
+
+func TestFirstAttemptsThatNeverReturnKeepNoViewerFromSpilling(t *testing.T) {
+	a, entries := newQueuedAudience(3, 1)
+	for range 10 * time.Second / TickInterval {
+		for range 50 {
+			flood := Client{Stream: "star", Hops: maxJoinHops}
+			a.relays["edge-0"].AdmitViewer(a.now, &ViewerRequest{Client: flood, Rates: testRates, Requested: 2})
+		}
+		a.tick()
+	}
+	releaseAll(a.relays["edge-2"], entries["edge-2"])
+	a.runFor(time.Second)
+	const viewerCount = dominantRequestCount + 3
+	a.addViewers("edge-1", viewerCount)
+	if a.runFor(TickInterval); countAdmitted(a.viewers) != viewerCount {
+		t.Errorf("%d first attempts were admitted, expected all", countAdmitted(a.viewers))
 	}
 }

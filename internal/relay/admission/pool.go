@@ -109,3 +109,14 @@ func (p *pool) drawWithinBudget(random *rand.Rand, cost float64) *peer {
 	}
 	return p.draw(random)
 }
+
+// drawMatchingWithinBudget is drawWithinBudget among the peers for which isEligible holds.
+func (p *pool) drawMatchingWithinBudget(random *rand.Rand, cost float64, isEligible func(*peer) bool) *peer {
+	if !slices.ContainsFunc(p.peers, isEligible) {
+		return nil
+	}
+	if drawn := p.drawWithinBudget(random, cost); drawn == nil || isEligible(drawn) {
+		return drawn
+	}
+	return p.drawMatching(random, isEligible)
+}

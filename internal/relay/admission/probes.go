@@ -13,7 +13,8 @@ const (
 	minProbeTimeout    = 200 * time.Millisecond
 	probeTimeoutFactor = 3
 	// Viewers that return from an outage of their own congest their relays, which then lose probes. So a peer that has
-	// answered for viewers that left it, within congestionTime, gets congestedProbeTimeout.
+	// answered for viewers that left it, within congestionTime, gets congestedProbeTimeout. So does every peer while
+	// this relay has suddenly lost viewers itself, which no failure of other relays causes.
 	congestionTime        = 4 * time.Second
 	congestedProbeTimeout = 1250 * time.Millisecond
 	// probeInterval is the least time between two probes of a peer. The second one makes up for a lost packet.
@@ -124,16 +125,16 @@ func (c *Controller) updateProbes(now time.Time) {
 			p.unansweredSince, p.isRefused = time.Time{}, false
 		case t.answeredAt.Before(p.unansweredSince):
 			c.startControlProbes(now, p)
-		case p.isRefused || silence >= t.getTimeout(p):
+		case p.isRefused || silence >= c.getProbeTimeout(p):
 			p.isDown = true
 			c.cluster.removeTarget(p.peer)
 		}
 	}
 }
 
-func (t *probeTable) getTimeout(p *probe) time.Duration {
-	timeout := max(minProbeTimeout, probeTimeoutFactor*t.answerDuration)
-	if p.unansweredSince.Sub(p.clearedAt) < congestionTime {
+func (c *Controller) getProbeTimeout(p *probe) time.Duration {
+	timeout := max(minProbeTimeout, probeTimeoutFactor*c.probes.answerDuration)
+	if p.unansweredSince.Sub(p.clearedAt) < congestionTime || c.hasSuddenLoss() {
 		return max(timeout, congestedProbeTimeout)
 	}
 	return timeout

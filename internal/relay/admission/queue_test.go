@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/relay/ledger"
+	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 func TestEstimateCountsDownAndThenGrowsWithoutAnnouncedCapacity(t *testing.T) {
@@ -17,25 +17,47 @@ func TestEstimateCountsDownAndThenGrowsWithoutAnnouncedCapacity(t *testing.T) {
 	}
 }
 
+// newWaitHint returns the hint of 2,000 viewers and of 200 tickets, whose waits are even up to 100 s.
+func newWaitHint(rate int64) (hint topology.QueueHint) {
+	hint.ViewerRate = 2000 * rate
+	for index := range 200 {
+		hint.Waits = hint.Waits.Add(topology.GetWaitBucket(time.Duration(index)*time.Second/2), rate)
+	}
+	return hint
+}
+
 func TestEstimateFollowsThePositionInAQueueThatMoves(t *testing.T) {
-	const viewerCount, queuedCount, servedPerSecond, queueAge = 2000, 200, 2, 100
+	const rate, servedPerSecond, queueAge = 250, 2, 100
 	c := newTestCluster(1, 1)
-	relay, rate := c.relays["edge-0"], testRates[0]/4
-	for range viewerCount {
-		relay.Open(c.now, "star", ledger.Cost{Kind: ledger.KindViewer, Rate: rate})
+	relay := c.relays["edge-0"]
+	relay.cluster.queue, relay.cluster.usableFree = newWaitHint(rate), 0
+	relay.cluster.queue.TurnoverRate = servedPerSecond * rate
+	for range 1000 {
+		relay.queue.turnover.observe(TickInterval, &relay.cluster.queue, rate)
 	}
-	q := &relay.queue
-	q.total = queueSize{rate: queuedCount * rate, viewerCount: queuedCount}
-	for index := range queuedCount {
-		q.allStreams.recordArrival(time.Duration(index)*queueAge*time.Second/queuedCount, rate)
-	}
-	q.allStreams.minimumBucket = getWaitBucket(queueAge * time.Second)
-	q.service.newlyServed, relay.forecast.released = servedPerSecond*rate, servedPerSecond*rate
-	relay.observeService(time.Second)
 	for waited := 0.0; waited < queueAge; waited += 8 {
-		estimate := relay.estimateWait(c.now, Client{Waited: scaleDuration(time.Second, waited)}, time.Second).Seconds()
+		client := Client{Waited: scaleDuration(time.Second, waited)}
+		estimate := relay.estimateTicketWait(c.now, client, time.Second).Seconds()
 		if expected := queueAge - waited; math.Abs(estimate-expected) > max(3, 0.1*expected) {
 			t.Errorf("after %.0f s the estimate is %.1f s, expected about %.0f s", waited, estimate, expected)
+		}
+	}
+}
+
+func TestEstimateIsTheBootThatReachesThePosition(t *testing.T) {
+	const rate = 250
+	c := newTestCluster(1, 1)
+	relay := c.relays["edge-0"]
+	relay.cluster.queue, relay.cluster.usableFree = newWaitHint(rate), 0
+	for _, seconds := range []time.Duration{10, 30, 80} {
+		boot := topology.Boot{ReadyIn: seconds * time.Second, Rate: 70 * rate}
+		relay.cluster.queue.Boots = append(relay.cluster.queue.Boots, boot)
+	}
+	for waitedSeconds, expectedSeconds := range map[time.Duration]time.Duration{90: 10, 70: 10, 60: 30, 35: 30, 5: 80} {
+		estimate := relay.estimateTicketWait(c.now, Client{Waited: waitedSeconds * time.Second}, time.Second)
+		if (estimate - expectedSeconds*time.Second - fillTime).Abs() > time.Second {
+			t.Errorf("after %d s the estimate is %v, expected %d s and %v",
+				waitedSeconds, estimate, expectedSeconds, fillTime)
 		}
 	}
 }
@@ -44,8 +66,10 @@ func TestEstimateMovesSmoothlyFromWhatTheClientWasTold(t *testing.T) {
 	c := newTestCluster(1, 1)
 	relay, client := c.relays["edge-0"], Client{Waited: 5 * time.Second, Estimate: 40 * time.Second}
 	for _, untilCapacity := range []time.Duration{time.Second, 200 * time.Second} {
-		relay.cluster.nextCapacityAt = c.now.Add(untilCapacity)
-		if estimate := relay.estimateWait(c.now, client, time.Second); estimate < 30*time.Second || estimate > 55*time.Second {
+		relay.cluster.queue, relay.cluster.usableFree = newWaitHint(1), 0
+		relay.cluster.queue.Boots = []topology.Boot{{ReadyIn: untilCapacity, Rate: testRate}}
+		estimate := relay.estimateTicketWait(c.now, client, time.Second)
+		if estimate < 30*time.Second || estimate > 55*time.Second {
 			t.Errorf("with a boot in %v, an estimate of 40 s becomes %v", untilCapacity, estimate)
 		}
 	}

@@ -74,11 +74,14 @@ func (c *Controller) getReserveUsed() float64 {
 	return max(used, 0)
 }
 
+func (c *Controller) hasSuddenLoss() bool {
+	return c.refill.getSuddenLoss() > massReleaseShare*c.ledger.GetLinkRate()
+}
+
 // getRefillHold returns the rate that newcomers and upgrades must leave free.
 func (c *Controller) getRefillHold() float64 {
-	released := c.refill.getSuddenLoss()
-	if released > massReleaseShare*c.ledger.GetLinkRate() && c.refill.isQueueWaiting && len(c.cluster.peers) > 0 {
-		return max(released, c.refill.hold)
+	if c.hasSuddenLoss() && c.refill.isQueueWaiting && len(c.cluster.peers) > 0 {
+		return max(c.refill.getSuddenLoss(), c.refill.hold)
 	}
 	return c.refill.hold
 }

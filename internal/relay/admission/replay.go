@@ -9,6 +9,9 @@ const replaySiteShare = 0.5
 // RecordReplay is ledger.Ledger.RecordReplay. It takes no lock.
 func (c *Controller) RecordReplay(wireSize int) { c.ledger.RecordReplay(wireSize) }
 
+// RecordHallRead is ledger.Ledger.RecordHallRead. It takes no lock.
+func (c *Controller) RecordHallRead(wireSize int) { c.ledger.RecordHallRead(wireSize) }
+
 // GetReplayLimit is ledger.Ledger.GetReplayLimit, or 0 on a relay that is not accepting.
 func (c *Controller) GetReplayLimit(responseSize float64) float64 {
 	c.mutex.Lock()
@@ -16,7 +19,7 @@ func (c *Controller) GetReplayLimit(responseSize float64) float64 {
 	if !c.accepting {
 		return 0
 	}
-	return min(c.ledger.GetReplayLimit(responseSize), max(replaySiteShare*c.getSiteFree(ledger.PriorityOptional), 0))
+	return min(c.ledger.GetReplayLimit(responseSize), c.getRecordingRate(ledger.PriorityOptional))
 }
 
 // GetChildReplayRate returns the rate at which recordings may cross the site's link to this relay's children. It may
@@ -24,5 +27,21 @@ func (c *Controller) GetReplayLimit(responseSize float64) float64 {
 func (c *Controller) GetChildReplayRate() float64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return max(replaySiteShare*c.getSiteFree(ledger.PriorityKeep), 0)
+	return c.getRecordingRate(ledger.PriorityKeep)
+}
+
+func (c *Controller) getRecordingRate(priority ledger.Priority) float64 {
+	return max(min(replaySiteShare*c.getSiteFree(priority), c.site.GetRecordingLimit()), 0)
+}
+
+// thumbnailCoreShare of the cores that all entries leave goes to thumbnails. The rest absorbs the ledger's errors.
+const thumbnailCoreShare = 0.75
+
+// GetThumbnailCores returns the cores that thumbnails may use now, within GetTranscodeLimit. They reserve nothing.
+func (c *Controller) GetThumbnailCores(configuredCores float64) float64 {
+	limit := c.GetTranscodeLimit(configuredCores)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	limit -= c.ledger.GetTotal(ledger.KindTranscode).Cores
+	return max(min(thumbnailCoreShare*c.ledger.GetFreeCores(ledger.PriorityOptional), limit), 0)
 }

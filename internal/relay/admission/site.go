@@ -22,6 +22,7 @@ func (c *Controller) ObserveSiteLink(now time.Time, evidence sitelink.Evidence) 
 	for stream, count := range c.ledger.CountViewers() {
 		evidence.ViewerRates[stream] = viewers.Rate * float64(count) / float64(viewers.Count)
 	}
+	evidence.RecordingSize = c.ledger.GetRecordingSize()
 	c.site.Observe(now, &evidence)
 	if c.site.IsSaturatedForAll() {
 		c.ledger.ExcuseLink(now)

@@ -23,6 +23,14 @@ func ComputeNodeTag(node *topology.Node) Tag { return computeTag(topology.HashSt
 // GetTag returns this relay's Tag.
 func (c *Controller) GetTag() Tag { return ComputeNodeTag(&c.self) }
 
+// findPeer returns a peer that has tag, or nil.
+func (k *cluster) findPeer(tag Tag) *peer {
+	if index := slices.IndexFunc(k.peers, func(p *peer) bool { return computeTag(p.hash) == tag }); index >= 0 {
+		return k.peers[index]
+	}
+	return nil
+}
+
 // drawSpillTarget returns a relay with capacity for a newcomer or nil.
 func (c *Controller) drawSpillTarget(rate float64) *peer {
 	for index := range spillPoolCount {
@@ -55,13 +63,7 @@ func (c *Controller) drawViewerTarget(reason wire.HandoffReason, rate float64) (
 	k := &c.cluster
 	switch reason {
 	case wire.HandoffOverload:
-		// A viewer that lands in a reserve must move again, so free capacity comes first.
-		for _, candidates := range [...]*pool{&k.unreserved, &k.outsideSite, &k.withheld, &k.centralDrain} {
-			if target = candidates.drawWithinBudget(c.random, rate); target != nil {
-				break
-			}
-		}
-		return target
+		return c.drawOverloadTarget(rate)
 	case wire.HandoffRebalance:
 		if target = k.refill.drawWithinBudget(c.random, rate); target == nil {
 			target = k.rebalance.drawWithinBudget(c.random, rate)
@@ -78,6 +80,21 @@ func (c *Controller) drawViewerTarget(reason wire.HandoffReason, rate float64) (
 		return nil
 	}
 	return target
+}
+
+// drawOverloadTarget prefers free capacity, since a viewer that lands in a reserve must move again. The own rack comes
+// last: its relays may lack CPU too, and look free because they have just shed their viewers.
+func (c *Controller) drawOverloadTarget(rate float64) *peer {
+	k := &c.cluster
+	for _, isInRack := range [...]bool{false, true} {
+		isEligible := func(p *peer) bool { return isInRack == (p.Rack != "" && p.Rack == c.self.Rack) }
+		for _, candidates := range [...]*pool{&k.unreserved, &k.outsideSite, &k.withheld, &k.centralDrain} {
+			if target := candidates.drawMatchingWithinBudget(c.random, rate, isEligible); target != nil {
+				return target
+			}
+		}
+	}
+	return nil
 }
 
 // PickLostViewerTarget is PickViewerTarget for a viewer whose stream has no source here, and which has stayed after

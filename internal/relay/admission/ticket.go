@@ -4,10 +4,17 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/timing"
 )
 
 // maxGenerationSize bounds each generation of a ticketSet, at about 5 MB.
 const maxGenerationSize = 1 << 16
+
+// A gap of minPauseTime between ticks is a pause of this relay. Its backlog of requests is read within backlogTime.
+const (
+	minPauseTime = time.Second
+	backlogTime  = time.Second
+)
 
 // ticketSet maps ticket IDs to times. It keeps an entry for at least one generation.
 type ticketSet struct {
@@ -39,9 +46,15 @@ func (s *ticketSet) rotate(now time.Time) {
 type ticketHistory struct {
 	retries  ticketSet // the earliest retry that this relay has hinted
 	redeemed ticketSet // the time of admission
+
+	tickedAt, pauseEndedAt time.Time
 }
 
 func (l *ticketHistory) advance(now time.Time) {
+	if l.isTickOverdue(now) {
+		l.pauseEndedAt = now
+	}
+	l.tickedAt = now
 	if now.Sub(l.retries.rotatedAt) > 2*maxRetryAfter {
 		l.retries.rotate(now)
 	}
@@ -59,7 +72,20 @@ func (l *ticketHistory) checkRequest(now time.Time, request *ViewerRequest) {
 		request.TicketID, request.Waited, request.Early = 0, 0, 0
 	} else if retryAt, found := l.retries.find(request.TicketID); found && retryAt.Sub(now) > auth.EarlyTolerance {
 		request.Early = max(request.Early, retryAt.Sub(now))
+	} else if l.mayBeAbandoned(now, request) {
+		request.Early = minRetryAfter
 	}
+}
+
+func (l *ticketHistory) isTickOverdue(now time.Time) bool {
+	return !l.tickedAt.IsZero() && now.Sub(l.tickedAt) >= minPauseTime
+}
+
+// mayBeAbandoned reports whether request may have waited through a pause of this relay, until its bearer tried another.
+// To admit it would redeem the ticket of a viewer that is still queued.
+func (l *ticketHistory) mayBeAbandoned(now time.Time, request *ViewerRequest) bool {
+	followsPause := l.isTickOverdue(now) || now.Sub(l.pauseEndedAt) < backlogTime
+	return followsPause && request.TicketDelay >= timing.ResumeHedgeDelay
 }
 
 func (l *ticketHistory) recordDecision(now time.Time, request *ViewerRequest, decision Decision) {

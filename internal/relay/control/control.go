@@ -44,7 +44,7 @@ type Duties struct {
 		GetOutsideSentSize() float64
 		AreMostPeersAfterCut() bool
 		AreMostPeersUnsteady() bool
-		ListQueueShares() []float64
+		MeasureQueues() (shares []float64, lateRate float64)
 		PrioritizeMostWatched()
 		PaceLinks(now time.Time)
 		CountSubscribers() (heardCount, silentCount int)

@@ -91,7 +91,7 @@ func (testParent) GetOutsideRates() map[string]float64               { return ni
 func (testParent) GetOutsideSentSize() float64                       { return 0 }
 func (testParent) AreMostPeersAfterCut() bool                        { return false }
 func (testParent) AreMostPeersUnsteady() bool                        { return false }
-func (testParent) ListQueueShares() []float64                        { return nil }
+func (testParent) MeasureQueues() ([]float64, float64)               { return nil, 0 }
 func (testGateway) JudgeInput(time.Time) bool                        { return false }
 func (testUpstream) Observe(upstream.Observations)                   {}
 func (testUpstream) AreLinksClear() bool                             { return false }

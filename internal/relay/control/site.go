@@ -16,8 +16,9 @@ func (c *Core) observeSiteLink(now time.Time, areSubscribersSilent bool) (condit
 		return 0
 	}
 	c.Parent.PrioritizeMostWatched()
+	queueShares, lateRate := c.Parent.MeasureQueues()
 	pacingRate := c.Admission.ObserveSiteLink(now, sitelink.Evidence{
-		CopyRates: c.Parent.GetOutsideRates(), QueueShares: c.Parent.ListQueueShares(),
+		CopyRates: c.Parent.GetOutsideRates(), QueueShares: queueShares, LateRate: lateRate,
 		IsCut:                  areSubscribersSilent || c.Parent.AreMostPeersAfterCut(),
 		AreSubscribersUnsteady: c.Parent.AreMostPeersUnsteady(),
 		SentSize:               c.Parent.GetOutsideSentSize() + c.ViewerLimiter.GetTotal(),

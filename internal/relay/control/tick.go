@@ -73,7 +73,7 @@ func (c *Core) updateEstimates(now time.Time, observed *Observations) ledger.Est
 	c.Admission.SetSubscriptions(parentLoad.Subscriptions, parentLoad.LeasedRate)
 	c.Admission.ObserveConnections(now, observed.Connections)
 	estimates := c.Admission.Tick(now, &ledger.Evidence{
-		Delivery: observed.Delivery, Resources: observed.Resources,
+		Delivery: observed.Delivery, Resources: observed.Resources, SentSize: c.Limiter.GetTotal(),
 		IsIsolated:    c.Upstream.IsIsolated() || c.Parent.IsLateAtMostPeers(),
 		AreLinksClear: c.Upstream.AreLinksClear(),
 	})

@@ -12,6 +12,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/platform/alarm"
 	"github.com/vokalo-live/vokalo/internal/platform/panics"
+	"github.com/vokalo-live/vokalo/internal/platform/prefetch"
 	"github.com/vokalo-live/vokalo/internal/platform/readiness"
 	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 )
@@ -85,6 +86,9 @@ type Connection struct {
 	task      Task        // writes paced output
 	probe     probe
 	state     any // see Exchange.KeepConnection
+	// firstExchanges is the storage of exchanges, until there are more.
+	firstExchanges [2]*Exchange
+	objects        prefetch.List // see updateObjects
 
 	index          int           // in Worker.connections; -1 once closed
 	idleElement    *list.Element // in Worker.idle
@@ -135,6 +139,11 @@ func (w *Worker) newConnection(socket Socket, options ConnectionOptions) *Connec
 	if c.tcp, _ = socket.(*TCPSocket); c.tcp != nil {
 		c.IsEncrypted = c.tcp.IsEncrypted()
 	}
+	if c.IsEncrypted {
+		w.encryptedCount.Add(1)
+	}
+	c.exchanges = c.firstExchanges[:0]
+	c.task.connection = c
 	c.task.Run = func(time.Time) { c.flush(w.pieceSize) }
 	c.probe.network = ledger.HashNetwork(options.Peer)
 	w.connections = append(w.connections, c)
@@ -145,6 +154,7 @@ func (w *Worker) newConnection(socket Socket, options ConnectionOptions) *Connec
 	} else {
 		c.framer = &http1Framer{Connection: c}
 	}
+	c.updateObjects()
 	return c
 }
 
@@ -173,6 +183,10 @@ func (c *Connection) HandleReady() {
 		return
 	}
 	c.markReadable()
+	c.continueWrite()
+}
+
+func (c *Connection) continueWrite() {
 	if c.socket.GetUnsentSize() > 0 {
 		c.worker.Schedule(&c.task, c.findDeadline())
 	}
@@ -332,6 +346,9 @@ func (c *Connection) detach() {
 	c.index = -1
 	c.task.Cancel()
 	c.leaveIdleList()
+	if c.IsEncrypted {
+		w.encryptedCount.Add(-1)
+	}
 	if c.isKept {
 		w.sessionCount.Add(-1)
 	}

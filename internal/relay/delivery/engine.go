@@ -15,6 +15,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/budget"
 	"github.com/vokalo-live/vokalo/internal/platform/alarm"
+	"github.com/vokalo-live/vokalo/internal/platform/hugepage"
 )
 
 const (
@@ -24,6 +25,8 @@ const (
 	// maxRunTime is how long a worker runs before it parks. On one processor, only that lets the runtime poll the
 	// network.
 	maxRunTime = 4 * time.Millisecond
+	// minHugePageCount connections with TLS touch more pages than a TLB holds.
+	minHugePageCount = 300
 )
 
 // Engine is the workers of one process.
@@ -44,7 +47,16 @@ func StartEngine(ctx context.Context, limiter *budget.Limiter, linkRate float64)
 		e.Workers = append(e.Workers, worker)
 		go worker.Run(ctx)
 	}
+	go hugepage.CollapseHeap(ctx, func() bool { return e.countEncrypted() >= minHugePageCount })
 	return e
+}
+
+// countEncrypted returns the number of connections with TLS.
+func (e *Engine) countEncrypted() (count int64) {
+	for _, worker := range e.Workers {
+		count += worker.encryptedCount.Load()
+	}
+	return count
 }
 
 // AddConnection gives socket to the next worker, which handles the requests that have arrived before it returns.

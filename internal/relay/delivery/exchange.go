@@ -118,6 +118,7 @@ func (x *Exchange) GetConnectionState() any { return x.connection.state }
 func (x *Exchange) KeepConnection(state any, maxCount int) {
 	c := x.connection
 	c.state = state
+	c.updateObjects()
 	if !c.isKept && !x.isClosed && c.worker.sessionCount.Load() < int64(maxCount) {
 		c.isKept = true
 		c.leaveIdleList()

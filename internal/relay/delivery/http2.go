@@ -223,7 +223,7 @@ func (f *http2Framer) handleSettings(frame *http2.SettingsFrame) error {
 		}
 	}
 	f.streamWindow = streamWindow
-	f.queueFrame(http2.FrameSettings, http2.FlagSettingsAck, 0, nil)
+	f.queueSettingsAck()
 	return nil
 }
 

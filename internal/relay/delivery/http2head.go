@@ -64,6 +64,7 @@ func (p *headParser) addField(decoded hpack.HeaderField) {
 		}
 	}
 	p.isMalformed = p.isMalformed || !isValid
+	p.lacksCMCD = p.lacksCMCD && !strings.HasPrefix(field.Name, "cmcd-")
 	p.Fields = append(p.Fields, field)
 }
 
@@ -131,14 +132,14 @@ func (f *http2Framer) handleContinuation(frame *http2.ContinuationFrame) error {
 // decodeBlock returns a parser that is valid until the worker's next request.
 func (f *http2Framer) decodeBlock(fragments []byte) (*headParser, error) {
 	w := f.worker
-	if request, isMatch := f.template.matchBlock(fragments); isMatch {
+	if request, isMatch := f.template.matchBlock(fragments, &w.path); isMatch {
 		w.head = headParser{Request: request, pseudoCount: 1, isChecked: true}
 		return &w.head, nil
 	}
 	if f.decoder == nil {
 		f.decoder = hpack.NewDecoder(headerTableSize, w.head.addField)
 	}
-	w.head = headParser{Request: Request{Fields: w.fields[:0]}}
+	w.head = headParser{Request: Request{Fields: w.fields[:0], lacksCMCD: true}}
 	_, err := f.decoder.Write(fragments)
 	w.fields = w.head.Fields
 	if err != nil || f.decoder.Close() != nil {

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
@@ -35,6 +36,20 @@ func (f *http2Framer) queueSettings() {
 	f.control = appendFrame(make([]byte, 0, 64), http2.FrameSettings, 0, 0, payload)
 	increment := binary.BigEndian.AppendUint32(nil, maxUploadSize-initialWindow)
 	f.control = appendFrame(f.control, http2.FrameWindowUpdate, 0, 0, increment)
+}
+
+// settingsAckDelay covers the time between a client's preface and its first request.
+const settingsAckDelay = 20 * time.Millisecond
+
+// queueSettingsAck lets the first acknowledgement on a long path wait for the first response. A packet of its own would
+// take a tenth of the initial congestion window.
+func (f *http2Framer) queueSettingsAck() {
+	f.control = appendFrame(f.control, http2.FrameSettings, http2.FlagSettingsAck, 0, nil)
+	if f.lastStreamID == 0 && f.measurePath().MinRoundTrip >= longRoundTrip {
+		f.worker.SetTimer(&f.task, f.worker.now.Add(settingsAckDelay))
+	} else {
+		f.markUrgent()
+	}
 }
 
 func (f *http2Framer) queueWindowUpdate(streamID uint32, increment int) {
@@ -72,15 +87,23 @@ func (f *http2Framer) takeOutput(pacedLimit int) (head, body []byte, isShared bo
 				limit = min(limit, pacedLimit)
 				pacedLimit -= min(limit, len(x.body))
 			}
-			buffer = f.appendResponse(buffer, x, x.takeBody(limit))
+			piece := x.takeBody(limit)
+			if len(piece) > 0 || x.head != nil || x.isEnding && len(x.body) == 0 {
+				buffer = append(buffer, body...) // only the last frames can stay in the cache
+				buffer, body = f.frameResponse(buffer, x, piece)
+			}
 		}
 	}
 	f.worker.plaintext = buffer
-	return nil, buffer, false
+	if body == nil {
+		return nil, buffer, false
+	}
+	return buffer, body, false
 }
 
-// appendResponse frames x's head, if that is due, and piece of its body.
-func (f *http2Framer) appendResponse(buffer []byte, x *Exchange, piece []byte) []byte {
+// frameResponse appends x's head, if that is due, and the frames of piece of its body. It returns those frames
+// separately if they are in the worker's cache.
+func (f *http2Framer) frameResponse(buffer []byte, x *Exchange, piece []byte) (_, cached []byte) {
 	x.isFramed = x.isEnding && len(x.body) == 0
 	x.sendWindow -= len(piece)
 	f.sendWindow -= len(piece)
@@ -88,19 +111,14 @@ func (f *http2Framer) appendResponse(buffer []byte, x *Exchange, piece []byte) [
 		endsStream := x.isFramed && len(piece) == 0
 		buffer = appendHeaderBlock(buffer, x.streamID, x.head.getHTTP2Block(), endsStream)
 		if x.head = nil; endsStream {
-			return buffer
+			return buffer, nil
 		}
 	}
-	for len(piece) > maxFrameSize {
-		buffer = appendFrame(buffer, http2.FrameData, 0, x.streamID, piece[:maxFrameSize])
-		piece = piece[maxFrameSize:]
+	isLive := x.isShared && x.class != ClassBackground // the cache would keep a whole recording in memory
+	if isLive && len(piece) >= minCachedSize && len(piece) <= maxPieceSize {
+		return buffer, f.worker.bodies.frameBody(piece, x.streamID, x.isFramed)
 	}
-	if x.isFramed {
-		return appendFrame(buffer, http2.FrameData, http2.FlagDataEndStream, x.streamID, piece)
-	} else if len(piece) > 0 {
-		return appendFrame(buffer, http2.FrameData, 0, x.streamID, piece)
-	}
-	return buffer
+	return appendDataFrames(buffer, x.streamID, piece, x.isFramed), nil
 }
 
 func appendHeaderBlock(buffer []byte, streamID uint32, block []byte, endsStream bool) []byte {

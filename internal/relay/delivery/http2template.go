@@ -1,9 +1,8 @@
 package delivery
 
 import (
+	"bytes"
 	"slices"
-
-	"golang.org/x/net/http2/hpack"
 )
 
 // maxTemplateSize exceeds the number of fields that a browser sends.
@@ -16,6 +15,7 @@ const maxTemplateSize = 31
 type requestTemplate struct {
 	key     templateKey // the zero value matches nothing
 	request Request
+	paths   pathDecoder
 }
 
 // templateKey is a block without the length and the value of its path.
@@ -62,19 +62,18 @@ func splitBlock(block []byte) (key templateKey, encodedPath []byte, isHuffman bo
 }
 
 // matchBlock returns the request of block if that is the template's with another valid path.
-func (t *requestTemplate) matchBlock(block []byte) (request Request, isMatch bool) {
+func (t *requestTemplate) matchBlock(block []byte, scratch *bytes.Buffer) (request Request, isMatch bool) {
 	key, encodedPath, isHuffman := splitBlock(block)
 	if key.size == 0 || key != t.key {
 		return request, false
 	}
 	request = t.request
-	var err error
 	if isHuffman {
-		request.Target, err = hpack.HuffmanDecodeToString(encodedPath)
-	} else {
-		request.Target = string(encodedPath)
+		request.Target, isMatch = t.paths.decodePath(encodedPath, scratch)
+		return request, isMatch
 	}
-	return request, err == nil && isValidTarget(request.Target)
+	request.Target = string(encodedPath)
+	return request, isValidTarget(request.Target)
 }
 
 // recordBlock must follow every block that the decoder has seen. head is what it has made of it.

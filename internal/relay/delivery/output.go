@@ -113,15 +113,13 @@ func (c *Connection) settle() {
 	}
 }
 
-// findDeadline returns that of the most urgent body, or now if there is none.
+// findDeadline returns that of the most urgent body. Without one it returns the zero time, so the rest of a write goes
+// before overdue media: a viewer gives up after 800 ms of silence within a record.
 func (c *Connection) findDeadline() (deadline time.Time) {
 	for _, x := range c.exchanges {
 		if len(x.body) > 0 && c.framer.getWindow(x) > 0 {
 			deadline = selectEarlier(deadline, x.deadline)
 		}
-	}
-	if deadline.IsZero() {
-		return c.worker.now
 	}
 	return deadline
 }

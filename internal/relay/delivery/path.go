@@ -12,6 +12,8 @@ type Path struct {
 	DeliveryRate float64
 	// IsSenderLimited says that the relay ran out of data during that sample, which is then only a lower bound.
 	IsSenderLimited bool
+	// RetransmittedShare is that of all the connection's data packets.
+	RetransmittedShare float64
 }
 
 // GetInitialRate returns the bytes per second at which a new connection starts, or 0 if that is not known.
@@ -28,9 +30,11 @@ type measuredSocket interface{ MeasurePath() Path }
 // MeasurePath describes the path of x's connection. It costs a system call.
 func (x *Exchange) MeasurePath() Path { return x.connection.measurePath() }
 
-func (c *Connection) measurePath() Path {
+// measurePath also updates the result of Exchange.IsPathLong.
+func (c *Connection) measurePath() (path Path) {
 	if socket, isMeasured := c.socket.(measuredSocket); isMeasured && !c.isClosed() {
-		return socket.MeasurePath()
+		path = socket.MeasurePath()
+		c.probe.isPathLong = path.MinRoundTrip >= longRoundTrip
 	}
-	return Path{}
+	return path
 }

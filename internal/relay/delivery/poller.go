@@ -22,6 +22,9 @@ type poller struct {
 	notifier     *readiness.Notifier
 	byDescriptor map[int]*Connection
 	pollAt       time.Time // zero while notifier is armed
+	// ready and events are what the latest poll has reported, and is not handled yet.
+	ready  FIFO[*Connection]
+	events FIFO[readiness.Event]
 }
 
 func (p *poller) addSocket(c *Connection) error {
@@ -66,7 +69,7 @@ func (p *poller) setInterest(c *Connection, interest readiness.Interest) error {
 func (p *poller) forgetSocket(c *Connection) { delete(p.byDescriptor, c.tcp.GetDescriptor()) }
 
 func (p *poller) pollSockets(now time.Time) {
-	if p.pollAt.IsZero() || now.Before(p.pollAt) {
+	if p.pollAt.IsZero() || now.Before(p.pollAt) || !p.ready.IsEmpty() {
 		return
 	}
 	if p.pollAt = (time.Time{}); p.set == nil {
@@ -75,10 +78,8 @@ func (p *poller) pollSockets(now time.Time) {
 	events, hasMore := p.set.Poll()
 	for _, event := range events {
 		if c := p.byDescriptor[event.Descriptor]; c != nil {
-			c.tcp.HandleEvent(event)
-			c.hasArrival = c.hasArrival || event.IsReadable
-			c.isHungUp = c.isHungUp || event.IsHungUp
-			c.HandleReady()
+			p.ready.Push(c)
+			p.events.Push(event)
 		}
 	}
 	switch {
@@ -88,6 +89,22 @@ func (p *poller) pollSockets(now time.Time) {
 		p.pollAt = alarm.Align(now, pollInterval)
 	default:
 		p.notifier.Arm()
+	}
+}
+
+// handleEvents serves a batch of the connections that are ready.
+func (p *poller) handleEvents() {
+	for count := 0; count < maxBatchCount && !p.ready.IsEmpty(); count++ {
+		c, event := p.ready.Pop(), p.events.Pop()
+		prefetchQueue(&p.ready)
+		if c.isClosed() {
+			continue
+		}
+		c.tcp.HandleEvent(event)
+		c.hasArrival = c.hasArrival || event.IsReadable
+		c.isHungUp = c.isHungUp || event.IsHungUp
+		c.continueWrite()
+		c.readInput()
 	}
 }
 

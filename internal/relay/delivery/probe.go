@@ -53,7 +53,9 @@ type probe struct {
 	hasParts                     bool
 	isMarked                     bool // the next write completes a segment
 
-	slowPath slowPathMeter
+	slowPath   slowPathMeter
+	rates      rateMeter
+	isPathLong bool
 
 	network   uint64 // see ledger.HashNetwork
 	path      ledger.PathMonitor
@@ -121,8 +123,12 @@ func (p *probe) recordSegment(now time.Time) {
 	}
 }
 
-// HasBacklog reports whether the latest probe found that the client had not received all of its segments.
-func (x *Exchange) HasBacklog() bool { return x.connection.probe.backlog > 0 }
+// HasBacklog reports whether the latest probe found that the client had not received all of its segments. On a long
+// path, it is also true before the first probe.
+func (x *Exchange) HasBacklog() bool {
+	p := &x.connection.probe
+	return p.backlog > 0 || p.isPathLong && !p.isSampled
+}
 
 // IsBacklogAbove reports whether the client has yet to receive more than size bytes of its complete segments. For a
 // size of 0, the limit is that of the latest segment. It costs a system call only if HasBacklog.
@@ -265,5 +271,6 @@ func (c *Connection) refreshBacklog() int {
 		}
 	}
 	p.backlog = backlog
+	c.sampleRate()
 	return backlog
 }

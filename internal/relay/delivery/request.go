@@ -26,7 +26,11 @@ type Request struct {
 	// contentLength is -1 for a body of unknown length.
 	contentLength int64
 	acceptsGzip   bool // HTTP/2 only
+	lacksCMCD     bool // HTTP/2 only
 }
+
+// MayHaveCMCD is false if no field's name starts with "cmcd-". It saves reading Fields, which miss the cache.
+func (r *Request) MayHaveCMCD() bool { return !r.lacksCMCD }
 
 // IsRead reports whether the request is a GET or HEAD without a body.
 func (r *Request) IsRead() bool {
@@ -71,10 +75,14 @@ func AcceptsGzip(acceptEncoding string) bool {
 
 // isValidTarget keeps a target that is echoed in a Location field or a log on one line.
 func isValidTarget(target string) bool {
-	for index := range len(target) {
-		if target[index] <= ' ' || target[index] == 0x7f {
+	return hasOnlyVisibleBytes(target) && (strings.HasPrefix(target, "/") || target == "*")
+}
+
+func hasOnlyVisibleBytes(text string) bool {
+	for index := range len(text) {
+		if text[index] <= ' ' || text[index] == 0x7f {
 			return false
 		}
 	}
-	return strings.HasPrefix(target, "/") || target == "*"
+	return true
 }

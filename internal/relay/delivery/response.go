@@ -1,8 +1,6 @@
 package delivery
 
 import (
-	"bytes"
-	"compress/gzip"
 	"maps"
 	"net/http"
 	"slices"
@@ -10,9 +8,6 @@ import (
 	"sync"
 	"time"
 )
-
-// minCompressedSize exempts bodies for which gzip would save no packet.
-const minCompressedSize = 700
 
 // Field is a header field. Names compare without case.
 type Field struct{ Name, Value string }
@@ -30,6 +25,8 @@ type Response struct {
 	// IsCompressible sends an HTTP/2 client that accepts it the gzip of Body. Apple's players, which require
 	// that, use HTTP/2.
 	IsCompressible bool
+	// IncompressibleSize bytes at the end of Body are media, which its gzip only stores.
+	IncompressibleSize int
 	// IsLast ends the connection after the response, unless other exchanges or a session share it.
 	IsLast bool
 	// RefusalCode is the wire.Refusal's code, if the response is one.
@@ -78,29 +75,6 @@ func (r *Response) listFields() []Field {
 		return r.Header
 	}
 	return append(slices.Clip(r.Header), Field{"Content-Length", strconv.Itoa(len(r.Body))})
-}
-
-var compressors = sync.Pool{New: func() any {
-	compressor, _ := gzip.NewWriterLevel(nil, gzip.BestSpeed) // the level is valid
-	return compressor
-}}
-
-// selectEncoding returns r, or its compressed form.
-func (r *Response) selectEncoding(acceptsGzip bool) *Response {
-	if !acceptsGzip || !r.IsCompressible || len(r.Body) <= minCompressedSize {
-		return r
-	}
-	r.gzipOnce.Do(func() {
-		var buffer bytes.Buffer
-		compressor := compressors.Get().(*gzip.Writer)
-		defer compressors.Put(compressor)
-		compressor.Reset(&buffer)
-		compressor.Write(r.Body) // a buffer does not fail
-		compressor.Close()
-		header := append(slices.Clip(r.Header), Field{"Content-Encoding", "gzip"}, Field{"Vary", "Accept-Encoding"})
-		r.compressed = &Response{Status: r.Status, Header: header, Body: buffer.Bytes(), IsLast: r.IsLast}
-	})
-	return r.compressed
 }
 
 // recorder is an http.ResponseWriter that collects a response. It implements wire.RefusalRecorder.

@@ -55,11 +55,12 @@ func (c *Connection) needsRestart(media Media) bool {
 		slack = slackByClass[ClassPart]
 	}
 	minRate := minPacedShare * float64(media.Size) / slack.Seconds()
-	if p.backlog > 0 {
+	// An HLS player that BBR holds back has a backlog at each probe, and none at its next request.
+	if now.Sub(p.tunedAt) > refreshInterval && (p.backlog == 0 || c.socket.GetBacklog() <= backlogFloor) {
+		minRate = math.Inf(1)
+	} else if p.backlog > 0 {
 		// The path may be full. Its client then gets no more than a new connection would give it.
 		minRate = min(minRate, c.measurePath().GetInitialRate())
-	} else if now.Sub(p.tunedAt) > refreshInterval {
-		minRate = math.Inf(1)
 	}
 	return socket.IsPacedBelow(minRate)
 }

@@ -21,7 +21,7 @@ func TestCongestionControlIsRestartedUnlessThePathMayBeFull(t *testing.T) {
 	} {
 		r := newVirtualRelay(t, nil)
 		s := r.addSocket(false)
-		s.pacingRate = test.pacingRate
+		s.pacingRate, s.backlog = test.pacingRate, test.backlog
 		s.send(formatRequest("/media"))
 		r.Do(func() {
 			c := r.pending[0].connection
@@ -32,4 +32,17 @@ func TestCongestionControlIsRestartedUnlessThePathMayBeFull(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestIdleConnectionIsRestartedAlthoughItsProbeFoundABacklog(t *testing.T) {
+	r := newVirtualRelay(t, nil)
+	s := r.addSocket(false)
+	s.pacingRate = 1e6
+	r.Do(func() {
+		c := s.connection
+		c.probe = probe{tunedAt: c.worker.now.Add(-2 * refreshInterval), backlog: 10_000}
+		if !c.needsRestart(Media{Size: 50_000}) {
+			t.Error("needsRestart is false")
+		}
+	})
 }

@@ -1,7 +1,6 @@
 package delivery
 
 import (
-	"container/heap"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/timing"
@@ -16,10 +15,10 @@ const overdueAge = 1750 * time.Millisecond
 type Task struct {
 	Run func(now time.Time)
 
-	queue *taskQueue    // nil unless the task is waiting
-	at    time.Duration // since Worker.origin
-	order uint64        // breaks ties in the order of arrival
-	index int           // in queue
+	queue *taskQueue // nil unless the task is waiting
+	index int        // in queue
+	// connection is nil unless the task writes to only that one.
+	connection *Connection
 }
 
 // IsWaiting reports whether the task has been scheduled and has not run since.
@@ -28,7 +27,7 @@ func (t *Task) IsWaiting() bool { return t.queue != nil }
 // Cancel keeps a waiting task from running.
 func (t *Task) Cancel() {
 	if t.queue != nil {
-		heap.Remove(t.queue, t.index)
+		t.queue.removeItem(t.index)
 	}
 }
 
@@ -59,53 +58,74 @@ func (w *Worker) LimitDeadline(deadline, endedAt time.Time) time.Time {
 // SetTimer runs task at the first wake-up from at on. A task that is waiting keeps the earlier of its times.
 func (w *Worker) SetTimer(task *Task, at time.Time) { w.timers.add(task, at.Sub(w.origin)) }
 
-// taskQueue implements heap.Interface, earliest first.
+// taskQueue is a binary heap, earliest first. Comparing its items reads no Task, which would miss the cache.
 type taskQueue struct {
-	items     []*Task
+	items     []taskItem
 	lastOrder uint64
 }
 
-func (q *taskQueue) add(task *Task, at time.Duration) {
-	if task.queue == q && task.at <= at {
-		return
-	}
-	task.Cancel()
-	q.lastOrder++
-	task.at = at
-	task.order = q.lastOrder
-	heap.Push(q, task)
+type taskItem struct {
+	at         time.Duration // since Worker.origin
+	order      uint64        // breaks ties in the order of arrival
+	task       *Task
+	connection *Connection // of task
 }
 
-func (q *taskQueue) runFirst(now time.Time) { heap.Pop(q).(*Task).Run(now) }
+func (i *taskItem) isBefore(other *taskItem) bool {
+	return i.at < other.at || i.at == other.at && i.order < other.order
+}
 
 func (q *taskQueue) Len() int { return len(q.items) }
 
-func (q *taskQueue) Less(a, b int) bool {
-	first, second := q.items[a], q.items[b]
-	if first.at != second.at {
-		return first.at < second.at
+func (q *taskQueue) add(task *Task, at time.Duration) {
+	if task.queue == q && q.items[task.index].at <= at {
+		return
 	}
-	return first.order < second.order
-}
-
-func (q *taskQueue) Swap(a, b int) {
-	q.items[a], q.items[b] = q.items[b], q.items[a]
-	q.items[a].index = a
-	q.items[b].index = b
-}
-
-func (q *taskQueue) Push(item any) {
-	task := item.(*Task)
+	task.Cancel()
 	task.queue = q
-	task.index = len(q.items)
-	q.items = append(q.items, task)
+	q.lastOrder++
+	q.items = append(q.items, taskItem{})
+	q.insertItem(len(q.items)-1, taskItem{at, q.lastOrder, task, task.connection})
 }
 
-func (q *taskQueue) Pop() any {
-	last := len(q.items) - 1
-	task := q.items[last]
-	task.queue = nil
-	q.items[last] = nil
-	q.items = q.items[:last]
-	return task
+func (q *taskQueue) runFirst(now time.Time) {
+	task := q.items[0].task
+	q.removeItem(0)
+	q.prefetchTasks()
+	task.Run(now)
+}
+
+func (q *taskQueue) removeItem(index int) {
+	q.items[index].task.queue = nil
+	lastIndex := len(q.items) - 1
+	last := q.items[lastIndex]
+	q.items[lastIndex] = taskItem{}
+	q.items = q.items[:lastIndex]
+	if index < lastIndex {
+		q.insertItem(index, last)
+	}
+}
+
+// insertItem fills the vacancy at index, which it first moves up or down to where item belongs.
+func (q *taskQueue) insertItem(index int, item taskItem) {
+	for parent := (index - 1) / 2; index > 0 && item.isBefore(&q.items[parent]); parent = (index - 1) / 2 {
+		q.setItem(index, q.items[parent])
+		index = parent
+	}
+	for child := 2*index + 1; child < len(q.items); child = 2*index + 1 {
+		if child+1 < len(q.items) && q.items[child+1].isBefore(&q.items[child]) {
+			child++
+		}
+		if item.isBefore(&q.items[child]) {
+			break
+		}
+		q.setItem(index, q.items[child])
+		index = child
+	}
+	q.setItem(index, item)
+}
+
+func (q *taskQueue) setItem(index int, item taskItem) {
+	q.items[index] = item
+	item.task.index = index
 }

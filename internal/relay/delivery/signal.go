@@ -10,6 +10,8 @@ import (
 type Waiter interface {
 	// Retry is called once for each Signal.Wait, under the worker's lock. It may be called before its deadline.
 	Retry(now time.Time)
+	// Prefetch starts loading the waiter's own memory, and must not read it.
+	Prefetch()
 }
 
 // Signal holds the requests, of any worker, that wait for one event, such as the next part of a stream. Those of one
@@ -22,14 +24,20 @@ type Signal struct {
 // waitList is the waiters of one worker, whose lock guards it.
 type waitList struct {
 	worker  *Worker
-	waiters []Waiter
+	waiters []waitEntry
 	timer   Task
 }
 
-// Wait has waiter retried after the next Fire, or at deadline. The caller holds worker's lock.
-func (s *Signal) Wait(worker *Worker, waiter Waiter, deadline time.Time) {
+type waitEntry struct {
+	waiter   Waiter
+	exchange *Exchange
+}
+
+// Wait has waiter, which will answer x, retried after the next Fire or at deadline. It needs the lock of x's worker.
+func (s *Signal) Wait(x *Exchange, waiter Waiter, deadline time.Time) {
+	worker := x.GetWorker()
 	list := s.findOrAddList(worker)
-	list.waiters = append(list.waiters, waiter)
+	list.waiters = append(list.waiters, waitEntry{waiter, x})
 	worker.SetTimer(&list.timer, deadline)
 }
 
@@ -70,7 +78,8 @@ func (l *waitList) retryAll() {
 	l.timer.Cancel()
 	waiters := l.waiters
 	l.waiters = nil
-	for _, waiter := range waiters {
-		waiter.Retry(l.worker.now)
+	for index, entry := range waiters {
+		prefetchWaiters(waiters[index+1:])
+		entry.waiter.Retry(l.worker.now)
 	}
 }

@@ -35,6 +35,7 @@ func (s *TCPSocket) MeasurePath() Path {
 	return Path{
 		MinRoundTrip: time.Duration(info.Min_rtt) * time.Microsecond,
 		DeliveryRate: float64(info.Delivery_rate), IsSenderLimited: isApplicationLimited(&info),
+		RetransmittedShare: float64(info.Total_retrans) / float64(max(info.Data_segs_out, 1)),
 	}
 }
 

@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"bytes"
 	"container/list"
 	"math"
 	"sync"
@@ -31,13 +32,14 @@ type Worker struct {
 	// Index is the worker's position in Engine.Workers.
 	Index int
 
-	limiter      *budget.Limiter
-	clock        func() time.Time
-	origin       time.Time
-	wake         chan struct{}
-	maxIdleCount atomic.Int64
-	evictedCount atomic.Uint64
-	sessionCount *atomic.Int64
+	limiter        *budget.Limiter
+	clock          func() time.Time
+	origin         time.Time
+	wake           chan struct{}
+	maxIdleCount   atomic.Int64
+	evictedCount   atomic.Uint64
+	encryptedCount atomic.Int64 // of connections
+	sessionCount   *atomic.Int64
 
 	inboxMutex sync.Mutex
 	inbox      []func()
@@ -67,9 +69,11 @@ type Worker struct {
 
 	// Buffers that all connections share.
 	input, plaintext, ciphertext []byte
+	path                         bytes.Buffer
 	fields                       []Field
 	frames                       frameParser
 	head                         headParser
+	bodies                       frameCache
 	mirrors                      mirrorSet
 }
 
@@ -158,13 +162,16 @@ func (w *Worker) IsLinkBound() bool { return w.now.Sub(w.limitedAt) <= linkBound
 // serveConnections reads requests and sends small responses. While the link has room, a connection's paced output
 // shares their write: the order of deadlines then decides nothing, and a write costs more than its bytes.
 func (w *Worker) serveConnections() {
+	w.poller.handleEvents()
 	for count := 0; count < maxBatchCount && !w.readable.IsEmpty(); count++ {
 		c := w.readable.Pop()
+		prefetchQueue(&w.readable)
 		c.isReadable = false
 		c.readInput()
 	}
 	for count := 0; count < maxBatchCount && !w.urgent.IsEmpty(); count++ {
 		c := w.urgent.Pop()
+		prefetchQueue(&w.urgent)
 		if !c.isUrgent {
 			continue
 		}
@@ -197,7 +204,7 @@ func (w *Worker) chargeLimiter() {
 
 func (w *Worker) findNextStep() (nextAt time.Time) {
 	mayWrite := w.tasks.Len() > 0 && w.hasAllowance()
-	if mayWrite || !w.readable.IsEmpty() || !w.urgent.IsEmpty() {
+	if mayWrite || !w.poller.ready.IsEmpty() || !w.readable.IsEmpty() || !w.urgent.IsEmpty() {
 		return w.now
 	}
 	if w.tasks.Len() > 0 {

@@ -48,6 +48,7 @@ func TestSmallResponseDoesNotWaitForTheLink(t *testing.T) {
 type waiterFunc func()
 
 func (f waiterFunc) Retry(time.Time) { f() }
+func (f waiterFunc) Prefetch()       {}
 
 func TestPartAndItsPlaylistLeaveInOneWrite(t *testing.T) {
 	r := newVirtualRelay(t, budget.NewLimiter(1e9))
@@ -59,8 +60,8 @@ func TestPartAndItsPlaylistLeaveInOneWrite(t *testing.T) {
 		deadline := r.time.Add(time.Second)
 		answerPlaylist := func() { r.pending[0].Respond(newSizedResponse(500), ClassControl) }
 		answerPart := func() { r.pending[1].Respond(newSizedResponse(30_000), ClassPart) }
-		signal.Wait(r.Worker, waiterFunc(answerPlaylist), deadline)
-		signal.Wait(r.Worker, waiterFunc(answerPart), deadline)
+		signal.Wait(r.pending[0], waiterFunc(answerPlaylist), deadline)
+		signal.Wait(r.pending[1], waiterFunc(answerPart), deadline)
 	})
 	c.writeCount = 0
 	signal.Fire()
@@ -71,9 +72,12 @@ func TestPartAndItsPlaylistLeaveInOneWrite(t *testing.T) {
 
 func TestWaiterIsRetriedOnceAtItsDeadline(t *testing.T) {
 	r := newVirtualRelay(t, nil)
+	c := r.addHTTP2Client(initialWindow)
+	c.writeRequest("/playlist", true)
+	c.exchangeFrames()
 	var signal Signal
 	retryCount := 0
-	r.Do(func() { signal.Wait(r.Worker, waiterFunc(func() { retryCount++ }), r.time.Add(time.Second)) })
+	r.Do(func() { signal.Wait(r.pending[0], waiterFunc(func() { retryCount++ }), r.time.Add(time.Second)) })
 	r.run(time.Second - time.Millisecond)
 	earlyCount := retryCount
 	r.run(budget.WakeInterval)
@@ -195,5 +199,25 @@ func TestOverdueSegmentsLeaveOldestFirst(t *testing.T) {
 	r.run(time.Second)
 	if slices.Reverse(sockets); !slices.Equal(r.writeOrder, sockets) {
 		t.Error("the segments were not written in descending age")
+	}
+}
+
+func TestRestOfAWriteGoesBeforeOverdueSegments(t *testing.T) {
+	const size, rate, overdueCount = 2000, 10_000, 10
+	r := newBusyRelay(t, rate)
+	viewer := r.addSocket(false)
+	viewer.send(formatRequest("/pending"))
+	r.Do(func() { r.pending[0].StartStream(nil, nil) })
+	viewer.room = size / 2
+	r.Do(func() { r.pending[0].Write(newBody(size), true) })
+	for range overdueCount {
+		r.addSocket(false).send(formatRequest("/pending"))
+		endedAt := r.time.Add(-overdueAge - time.Second)
+		r.Do(func() { r.pending[len(r.pending)-1].RespondWithMedia(newSizedResponse(size), ClassSegment, endedAt) })
+	}
+	viewer.room = size
+	viewer.notify()
+	if r.run(400 * time.Millisecond); viewer.output.Len() != size {
+		t.Errorf("the viewer has %d bytes of its record after 400 ms, expected %d", viewer.output.Len(), size)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"sync/atomic"
 
+	"github.com/vokalo-live/vokalo/internal/httpserver/routing"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -39,7 +40,7 @@ type response struct {
 }
 
 // AddRoutes serves wire.EntriesPath and wire.HealthPath.
-func (s *Server) AddRoutes(mux *http.ServeMux) {
+func (s *Server) AddRoutes(mux routing.Registrar) {
 	mux.HandleFunc("GET "+wire.EntriesPath, s.serveEntries)
 	mux.HandleFunc("GET "+wire.HealthPath, s.serveHealth)
 }

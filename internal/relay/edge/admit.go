@@ -206,7 +206,7 @@ func (c *Core) authenticate(join *Join, now time.Time) error {
 		}
 		waited, early := ticket.GetQueueTimes(now)
 		query.Waited, query.Early, query.TicketID = max(waited, time.Millisecond), early, ticket.Session
-		query.Estimate = getRemainingEstimate(ticket, now)
+		query.Estimate, query.TicketDelay = getRemainingEstimate(ticket, now), now.Sub(ticket.NotBefore)
 	}
 	join.sessionID = c.drawID()
 	err := c.checkToken(request.Token, request.Stream)
@@ -257,7 +257,7 @@ func (c *Core) checkStatus(join *Join, status *wire.Status) Outcome {
 		return refuseAsEnded(request, status.LastSequence)
 	}
 	join.selectBroadcast(status)
-	query.Requested = resolveRendition(&join.broadcast, request.Rendition)
+	query.Requested = ResolveRendition(&join.broadcast, request.Rendition)
 	if join.Price != nil {
 		query.Cost, query.Rates = join.Price(join.broadcast.Renditions)
 		return Outcome{}
@@ -292,9 +292,9 @@ func (j *Join) selectBroadcast(status *wire.Status) {
 	}
 }
 
-// resolveRendition returns the index of the rendition called name, or of the highest: a broadcaster may add that one
+// ResolveRendition returns the index of the rendition called name, or of the highest: a broadcaster may add that one
 // later.
-func resolveRendition(broadcast *segment.Broadcast, name string) int {
+func ResolveRendition(broadcast *segment.Broadcast, name string) int {
 	if index := broadcast.FindRendition(name); index >= 0 {
 		return index
 	}

@@ -39,6 +39,7 @@ type testViewer struct {
 
 func (v *testViewer) GetRendition() int          { return v.rendition }
 func (v *testViewer) HasUnsentRecords() bool     { return false }
+func (v *testViewer) IsPathFull() bool           { return false }
 func (v *testViewer) MeasurePath() delivery.Path { return v.path }
 
 func (v *testViewer) Upgrade(rendition uint8)      { v.rendition = int(rendition) }

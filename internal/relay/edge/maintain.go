@@ -66,8 +66,10 @@ func (c *Core) RefreshSessions() {
 
 func (s *Session) isLeaving(now time.Time) bool { return now.Sub(s.handedOffAt) < handoffInterval }
 
-// CanMove implements ledger.Session.
-func (s *Session) CanMove(wire.HandoffReason) bool { return true }
+// CanMove implements ledger.Session. A viewer on a full path would miss the segments that a move delays.
+func (s *Session) CanMove(reason wire.HandoffReason) bool {
+	return reason != wire.HandoffRebalance || !s.isPathFull.Load()
+}
 
 // Move implements ledger.Session.
 func (s *Session) Move(handoff wire.Handoff) {

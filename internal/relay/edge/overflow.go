@@ -19,7 +19,7 @@ func (c *Core) hasCDNCopy(request *wire.WatchRequest, status *wire.Status, now t
 
 // listPlayable returns the renditions up to the requested one, or none if status has no broadcast.
 func listPlayable(request *wire.WatchRequest, status *wire.Status) []segment.Rendition {
-	return status.Broadcast.Renditions[:resolveRendition(&status.Broadcast, request.Rendition)+1]
+	return status.Broadcast.Renditions[:ResolveRendition(&status.Broadcast, request.Rendition)+1]
 }
 
 // offerCDN adds the CDN's URL to join.overflowRefusal. That needs the stream's status, so it may return the
@@ -41,7 +41,7 @@ func (c *Core) offerCDN(join *Join, status *wire.Status) Outcome {
 	}
 	join.overflowRefusal.CDN = c.Overflow.FormatURL(request.Stream, status)
 	join.broadcast = status.Broadcast
-	query.Requested = resolveRendition(&join.broadcast, request.Rendition)
+	query.Requested = ResolveRendition(&join.broadcast, request.Rendition)
 	if request.CDN != wire.CDNReturning {
 		rate := computeRates(join.broadcast.Renditions, false)[query.Requested]
 		c.Overflow.AddViewer(request.Stream, status, rate, !join.StaysAtCDN)

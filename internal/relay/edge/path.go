@@ -21,6 +21,11 @@ const (
 	// No sample can show a rendition that is far above the present one. So after trialSampleCount samples without a late
 	// write, the next one is tried. The viewer steps down if its path does not carry that.
 	trialSampleCount = 12
+	// On a lossy path, a rendition that fails costs several segments before its viewer has stepped down. Such a path gets
+	// no senderLimitedGain, and lossyTrialFactor times fewer trials.
+	minLossyRoundTrip = 120 * time.Millisecond
+	minLossyShare     = 0.01
+	lossyTrialFactor  = 10
 )
 
 // pathLimit is the highest bitrate that a viewer's path has been shown to carry. It never falls: only the viewer may
@@ -31,6 +36,7 @@ type pathLimit struct {
 	samples [pathSampleCount]float32
 	// spareCount is that of the samples since the ceiling last rose or a write was late.
 	spareCount int
+	isLossy    bool // at the latest sample
 }
 
 // newPathLimit returns the limit of a new connection, which delivers its first segment in slow start.
@@ -42,8 +48,9 @@ func (j *Join) newPathLimit() pathLimit {
 }
 
 func (l *pathLimit) addSample(path delivery.Path) {
+	l.isLossy = path.MinRoundTrip >= minLossyRoundTrip && path.RetransmittedShare >= minLossyShare
 	gain := usablePathShare
-	if path.IsSenderLimited {
+	if path.IsSenderLimited && !l.isLossy {
 		gain = senderLimitedGain
 	}
 	l.spareCount++
@@ -55,7 +62,7 @@ func (l *pathLimit) addSample(path delivery.Path) {
 // findCeiling returns the highest rendition up to preferred that the path carries, that is at most current, or whose
 // trial is due.
 func (l *pathLimit) findCeiling(renditions []segment.Rendition, preferred, current int) int {
-	if l.spareCount >= trialSampleCount {
+	if l.spareCount >= lossyTrialFactor*trialSampleCount || l.spareCount >= trialSampleCount && !l.isLossy {
 		current++
 	}
 	ceiling := preferred
@@ -78,6 +85,7 @@ func (j *Join) limitToPath() {
 // reviewPath raises the requested rendition of a session that its path has limited. Its upgrade then waits for
 // capacity like any other.
 func (s *Session) reviewPath(now time.Time) {
+	s.isPathFull.Store(s.connection.IsPathFull())
 	renditions := s.broadcast.Renditions
 	if s.requested >= s.preferred {
 		return

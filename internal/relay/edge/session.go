@@ -3,6 +3,7 @@ package edge
 import (
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
@@ -20,6 +21,7 @@ type Connection interface {
 	GetRendition() int
 	HasUnsentRecords() bool
 	MeasurePath() delivery.Path
+	IsPathFull() bool
 	SendRecord(wire.Message)
 	CloseWithRecord(wire.Message)
 	Upgrade(rendition uint8)
@@ -46,6 +48,8 @@ type Session struct {
 	// preferred is the index of requestedName. requested is lower while pathLimit excludes that.
 	preferred int
 	pathLimit pathLimit
+	// isPathFull follows Connection.IsPathFull, and is read on any goroutine.
+	isPathFull atomic.Bool
 
 	fallbacks    []string
 	recordAt     time.Time // of the latest session record
@@ -71,7 +75,7 @@ func (c *Core) OpenSession(request *wire.WatchRequest, acceptance *Acceptance) (
 		stream: strings.Clone(request.Stream), requestedName: strings.Clone(request.Rendition),
 		broadcast: acceptance.Broadcast, rendition: acceptance.Rendition, requested: acceptance.Requested,
 		entry: acceptance.Entry, fallbacks: acceptance.Fallbacks,
-		preferred: resolveRendition(&acceptance.Broadcast, request.Rendition), pathLimit: acceptance.pathLimit,
+		preferred: ResolveRendition(&acceptance.Broadcast, request.Rendition), pathLimit: acceptance.pathLimit,
 		acceptsLower: request.AcceptLower, hasParts: request.Parts,
 		startedAt: c.now(), isResumed: acceptance.Resumed,
 	}
@@ -171,7 +175,7 @@ func (s *Session) HandleBroadcast(_ *fanout.Viewer, broadcast *segment.Broadcast
 	if broadcast.Epoch <= s.broadcast.Epoch {
 		return
 	}
-	previous, preferred := s.rendition, resolveRendition(broadcast, s.requestedName)
+	previous, preferred := s.rendition, ResolveRendition(broadcast, s.requestedName)
 	highest := min(broadcast.FindSuccessor(s.broadcast.Renditions[previous]), preferred)
 	requested := s.pathLimit.findCeiling(broadcast.Renditions, preferred, highest)
 	lowest := highest

@@ -38,6 +38,8 @@ type cursor struct {
 	isSlow        bool      // its socket has been full since its last segment
 	hasBacklog    bool      // its socket holds segments that it has not received
 	isStarted     bool      // it has been sent a segment by this relay
+	// transferTime is delivery.Exchange.ForecastSegment.
+	transferTime time.Duration
 }
 
 // step is the media that a viewer is sent next.
@@ -97,7 +99,7 @@ func (c *cursor) selectNext(window live.Window, now time.Time) step {
 		index, isExpired, reason = index+1, true, segment.GapUnavailable
 	}
 	isSlow := c.isSlow
-	if c.isOverloaded() && c.partCount == 0 && now.Sub(window[index].EndedAt) > maxOverloadedAge {
+	if c.partCount == 0 && c.shouldSkip(now.Sub(window[index].EndedAt)) {
 		if offset := findLastKeyframe(window[index:]); offset > 0 {
 			index, isSlow = index+offset, true
 		}
@@ -127,8 +129,16 @@ func (c *cursor) selectNext(window live.Window, now time.Time) step {
 }
 
 // isOverloaded reports whether the viewer's connection has lately been too slow for its rendition, and still is behind.
-func (c *cursor) isOverloaded() bool {
-	return c.hasBacklog && c.afterSlowGap != 0 && c.sequence < c.afterSlowGap+repeatedSkipDistance
+func (c *cursor) isOverloaded() bool { return c.hasBacklog && c.hasRecentSlowGap() }
+
+func (c *cursor) hasRecentSlowGap() bool {
+	return c.afterSlowGap != 0 && c.sequence < c.afterSlowGap+repeatedSkipDistance
+}
+
+// shouldSkip reports whether a later keyframe should replace a segment that ended age ago.
+func (c *cursor) shouldSkip(age time.Duration) bool {
+	isForecastLate := c.transferTime > 0 && age+c.transferTime > timing.MaxSegmentAge
+	return isForecastLate || c.isOverloaded() && age > maxOverloadedAge
 }
 
 // findLastKeyframe returns the index of the last entry that starts with a keyframe, or -1.
@@ -155,7 +165,7 @@ func (c *cursor) skipTo(last segment.Sequence) (gap segment.Gap) {
 func (c *cursor) advance(entry *live.Entry, endPart int) (isComplete bool) {
 	if c.isStarted && entry.Sequence > c.sequence+1 {
 		c.afterGap = entry.Sequence
-		if c.isSlow || c.isOverloaded() {
+		if c.isSlow || c.isOverloaded() || c.transferTime > 0 {
 			c.afterSlowGap = entry.Sequence
 		}
 	}

@@ -35,6 +35,8 @@ func TestSelectNext(t *testing.T) {
 	overloaded.advance(newWindow(3)[0], 1)
 	recovered := overloaded
 	overloaded.hasBacklog = true
+	distant := at(3)
+	distant.transferTime = 2 * time.Second
 	keyframes := newWindow(4, 5, 6)
 	keyframes[0].Independent, keyframes[1].Independent = true, true
 	for name, test := range map[string]struct {
@@ -58,6 +60,8 @@ func TestSelectNext(t *testing.T) {
 		"keeps an overloaded viewer on time":  {overloaded, keyframes, 6, 5, segment.GapSlowConsumer},
 		"skips it only to a keyframe":         {overloaded, newWindow(4, 5, 6), 6, 4, 0},
 		"skips nothing once it has recovered": {recovered, keyframes, 6, 4, 0},
+		"skips what is forecast to be late":   {distant, keyframes, 5, 5, segment.GapSlowConsumer},
+		"sends what may still be on time":     {distant, keyframes, 4.8, 4, 0},
 		"marks a restart without waiting":     {cursor{sequence: 7, isStarted: true}, newWindow(0), 0, 0, segment.GapRestart},
 		"sends the newest even if it is old":  {at(1), newWindow(2), 9, 2, 0},
 	} {

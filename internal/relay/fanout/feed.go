@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/live"
+	"github.com/vokalo-live/vokalo/internal/platform/prefetch"
 	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
@@ -201,7 +202,18 @@ func (g *group) takeNext() *Viewer {
 	}
 	v.generation, g.next = g.generation, v.ringNext
 	g.oldestTurnCount--
+	prefetchViewers(g.next)
 	return v
+}
+
+// prefetchViewers loads one more level of the objects of first and of its successors; see package prefetch.
+func prefetchViewers(first *Viewer) {
+	second := first.ringNext
+	third := second.ringNext
+	prefetch.LoadObject(third.ringNext)
+	prefetch.LoadObject(third.exchange)
+	second.exchange.PrefetchConnection()
+	first.exchange.PrefetchSocket()
 }
 
 // findOldestDue returns the end of capture of the oldest segment that waits only for the pass, or the zero time.

@@ -15,7 +15,9 @@ const (
 	// A viewer with a backlog in the kernel is retried at growing intervals.
 	minRetryDelay = 10 * time.Millisecond
 	maxRetryDelay = 320 * time.Millisecond
-	holePollDelay = 100 * time.Millisecond
+	// On a long path, the backlog is kept too small to cover maxRetryDelay.
+	maxLongPathRetryDelay = 80 * time.Millisecond
+	holePollDelay         = 100 * time.Millisecond
 	// A segment of lastTurnAge would be skipped before its viewer's next turn on a full link.
 	lastTurnAge = timing.MaxSegmentAge - timing.NominalSegmentDuration
 )
@@ -29,23 +31,23 @@ func (w *Worker) serve(v *Viewer, now time.Time) (hasMore bool) {
 		return false
 	}
 	isLinkBound := w.IsLinkBound()
-	maxPartCount := math.MaxInt
-	if isLinkBound {
-		maxPartCount = 1
-	}
 	next := v.selectNext(now)
 	for next.entry != nil {
 		// Bounding the kernel's buffer keeps a slow viewer near the live edge, and its memory small.
 		if v.exchange.IsBacklogAbove(v.getBacklogLimit(next)) {
 			v.noteBlocked(now)
-			v.retryDelay = min(max(2*v.retryDelay, minRetryDelay), maxRetryDelay)
-			w.SetTimer(&v.retryTask, now.Add(v.retryDelay))
+			w.SetTimer(&v.retryTask, now.Add(v.increaseRetryDelay()))
 			return false
+		}
+		if v.cursor.transferTime > 0 { // the backlog that it included has been measured again
+			if next = v.selectNext(now); next.entry == nil {
+				break
+			}
 		}
 		w.observeStep(v, next, now)
 		isWritten := false
 		if v.cursor.hasParts {
-			isWritten = w.writeParts(v, next, maxPartCount, now)
+			isWritten = w.writeParts(v, next, v.getMaxPartCount(isLinkBound), now)
 		} else {
 			isWritten = w.writeSegment(v, next, now)
 		}
@@ -59,6 +61,24 @@ func (w *Worker) serve(v *Viewer, now time.Time) (hasMore bool) {
 	}
 	w.handleNothingDue(v, next, now)
 	return false
+}
+
+// getMaxPartCount returns how many parts one write may have. A distant newcomer's first part has a write of its own,
+// which ends a TLS record: the client could otherwise not decrypt its keyframe before the next round trip's bytes.
+func (v *Viewer) getMaxPartCount(isLinkBound bool) int {
+	if isLinkBound || v.cursor.sequence == 0 && v.exchange.IsPathLong() {
+		return 1
+	}
+	return math.MaxInt
+}
+
+func (v *Viewer) increaseRetryDelay() time.Duration {
+	limit := maxRetryDelay
+	if v.exchange.IsPathLong() {
+		limit = maxLongPathRetryDelay
+	}
+	v.retryDelay = min(max(2*v.retryDelay, minRetryDelay), limit)
+	return v.retryDelay
 }
 
 // writeRecords sends v's control records, and reports whether its connection takes more.
@@ -85,7 +105,7 @@ func (v *Viewer) keepsUp(now time.Time) bool {
 
 // selectNext also completes an upgrade, if the next record starts a segment with a keyframe.
 func (v *Viewer) selectNext(now time.Time) step {
-	v.cursor.hasBacklog = v.exchange.HasBacklog()
+	v.cursor.hasBacklog, v.cursor.transferTime = v.exchange.HasBacklog(), v.exchange.ForecastSegment()
 	next := v.cursor.selectNext(v.group.window, now)
 	// A segment can precede its epoch's status, if that is an end. Its index may name another rendition; see followBroadcast.
 	if next.entry != nil && next.entry.Sequence.Epoch() > v.epoch {
@@ -110,6 +130,9 @@ func (v *Viewer) canChangeRendition(next step) bool {
 
 // getBacklogLimit returns the argument of delivery.Exchange.IsBacklogAbove.
 func (v *Viewer) getBacklogLimit(next step) int {
+	if v.exchange.IsPathLong() {
+		return v.exchange.GetLongPathBacklog()
+	}
 	if window := v.group.window; v.cursor.isOverloaded() { // half a segment keeps the path busy until the next retry
 		return len(window[0].Payload) / 2
 	}

@@ -82,6 +82,9 @@ func (v *Viewer) GetRendition() int { return int(v.group.rendition) }
 // MeasurePath describes the path of v's connection.
 func (v *Viewer) MeasurePath() delivery.Path { return v.exchange.MeasurePath() }
 
+// IsPathFull reports whether v's long path has lately been too slow for its rendition.
+func (v *Viewer) IsPathFull() bool { return v.exchange.IsPathLong() && v.cursor.hasRecentSlowGap() }
+
 // SendRecord queues a control record, to be written between two media records.
 func (v *Viewer) SendRecord(record wire.Message) {
 	if w := v.feed.worker; len(v.records) == 0 {

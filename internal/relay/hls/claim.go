@@ -22,6 +22,7 @@ type claim struct {
 	hasParts           bool      // Low-Latency HLS
 	acceptsGzip        bool      // when it joined
 	acceptsLower       bool      // it may be lowered after a large loss
+	isDistant          bool      // it joined over a long path
 	isOverflow         bool      // it was sent to the CDN, and returns only as a newcomer would be admitted
 	issuedAt           time.Time // may be after the join; see Server.scheduleStart
 	clusterTime        time.Time // issuedAt on the ticket clock; see auth.Ticket.ClusterTime
@@ -32,6 +33,7 @@ const (
 	claimRenditionMask  = segment.MaxRenditions - 1
 	claimLowerBit       = 1 << 3
 	claimRequestedShift = 4
+	claimDistantBit     = 1 << 7
 	claimFailOverBit    = 1 << 8
 	claimPartsBit       = 1 << 9
 	claimOverflowBit    = 1 << 10
@@ -51,6 +53,7 @@ func (c claim) signTicket(keys *auth.Keys, stream string) string {
 	}
 	setBit(claimFailOverBit, c.canFailOver)
 	setBit(claimLowerBit, c.acceptsLower)
+	setBit(claimDistantBit, c.isDistant)
 	setBit(claimPartsBit, c.hasParts)
 	setBit(claimGzipBit, c.acceptsGzip)
 	setBit(claimOverflowBit, c.isOverflow)
@@ -70,7 +73,7 @@ func verifyClaim(keys *auth.Keys, r *request, now time.Time) (claim, error) {
 		quirk:       playlist.Quirk(value >> claimQuirkShift & claimQuirkMask),
 		canFailOver: value&claimFailOverBit != 0, hasParts: value&claimPartsBit != 0, isOverflow: value&claimOverflowBit != 0, issuedAt: ticket.NotBefore,
 		acceptsGzip: value&claimGzipBit != 0, clusterTime: ticket.ClusterTime, epoch: ticket.Epoch,
-		acceptsLower: value&claimLowerBit != 0,
+		acceptsLower: value&claimLowerBit != 0, isDistant: value&claimDistantBit != 0,
 	}, err
 }
 

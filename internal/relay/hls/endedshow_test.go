@@ -2,6 +2,7 @@ package hls
 
 import (
 	"net/http"
+	"net/netip"
 	"strings"
 	"testing"
 	"time"
@@ -46,6 +47,12 @@ func TestFailoverJustBeforeTheNextShowGetsTheLastSegments(t *testing.T) {
 type retryCounter int
 
 func (r *retryCounter) Retry(time.Time) { *r++ }
+func (r *retryCounter) Prefetch()       {}
+
+// silentSocket is that of a client to which nothing is written.
+type silentSocket struct{ delivery.Socket }
+
+func (silentSocket) GetUnsentSize() int { return 0 }
 
 func TestRequestThatWaitsForASegmentIsRedirectedOnceTheUpstreamIsLost(t *testing.T) {
 	c := startCluster(t, "", "edge-0", "edge-1")
@@ -53,7 +60,10 @@ func TestRequestThatWaitsForASegmentIsRedirectedOnceTheUpstreamIsLost(t *testing
 	uris := c.play(c.join("edge-0", "?rendition=low")[0], "edge-0", 0)
 	e := c.beginRequest("edge-0", strings.Replace(uris[len(uris)-1], "4294967299", "4294967300", 1))
 	worker, retryCount := delivery.NewWorker(r.limiter, time.Now), retryCounter(0)
-	worker.Do(func() { e.session.feed.changes.Wait(worker, &retryCount, time.Now().Add(time.Hour)) })
+	worker.Do(func() {
+		_, x := worker.AddStream(silentSocket{}, netip.Addr{})
+		e.session.feed.changes.Wait(x, &retryCount, time.Now().Add(time.Hour))
+	})
 	r.upstream.isLost.Store(true)
 	r.Tick(false)
 	worker.Step(time.Now())

@@ -24,6 +24,8 @@ const (
 	maxJoinAge = 30 * time.Second
 	// maxBlockAhead is how far beyond its last segment a playlist may be requested.
 	maxBlockAhead = 2
+	// shortSegmentDuration bounds how many numbers a stream can have taken in a given time.
+	shortSegmentDuration = 500 * time.Millisecond
 	// maxHopCount is above admission's longest chain of redirects.
 	maxHopCount = 8
 	// maxForwardingTime bounds for how long a session depends on a relay that only redirects its segments.
@@ -78,6 +80,9 @@ func (s *Server) begin(e *exchange, r request, isHead bool, now instant) *respon
 	}
 	current.activeAt.Store(int64(now))
 	current.cancelledAt.Store(0)
+	if r.kind == resourcePlaylist && current.claim.isDistant {
+		current.listedVariant.Store(int32(r.variantIndex))
+	}
 	if r.kind == resourcePlaylist && now-instant(current.listedAt.Swap(int64(now))) > reservationTimeout {
 		s.takeOverPlaylists(e, now)
 	}
@@ -208,11 +213,13 @@ func (s *Server) checkPlacement(e *exchange, now instant) *response {
 		return newClientError(wire.CodeBadRequest, fmt.Errorf("rendition %d is above the session's highest", e.variantIndex))
 	}
 	p := current.placement.Load()
-	// A request that was redirected here is decided anew, or two relays could keep naming each other.
-	// So is one that comes again: its target has failed.
-	isForwarded := p.node != nil && e.hopCount == 0 && !current.wasRedirected(e.name) &&
-		s.isUsableTarget(p.node)
-	if isForwarded && now-instant(current.forwardedSince.Load()) > maxForwardingTime {
+	if e.isInline && p.isReserved {
+		return nil
+	} else if e.isInline {
+		return noCapacityResponse
+	}
+	isForwarded := p.node != nil && current.keepsTarget(e.name, e.hopCount) && s.isUsableTarget(p.node)
+	if isForwarded && e.hopCount == 0 && now-instant(current.forwardedSince.Load()) > maxForwardingTime {
 		if redirect := s.redirectToHolder(e, now); redirect != nil {
 			return redirect
 		}
@@ -237,7 +244,7 @@ func (s *Server) checkPlacement(e *exchange, now instant) *response {
 		return noCapacityResponse
 	}
 	current.mutex.Lock()
-	current.redirected = e.name
+	current.redirected, current.redirectedHopCount = e.name, e.hopCount
 	current.isTargetUntried = !isForwarded
 	current.mutex.Unlock()
 	return e.redirectMedia(p.BaseURL)

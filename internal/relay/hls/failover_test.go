@@ -147,6 +147,36 @@ func TestSegmentIsNotRedirectedToTheHolderThatThePlayerLeft(t *testing.T) {
 	}
 }
 
+func TestLaterSegmentsFollowTheRedirectsOfTheFirst(t *testing.T) {
+	others := []string{"edge-2", "edge-3", "edge-4", "edge-5"}
+	c := startCluster(t, "", append([]string{"edge-0", "edge-1"}, others...)...)
+	holder, variant := c.relays["edge-0"], c.join("edge-0", "?rendition=low")[0]
+	c.fill("edge-1", -testLinkRate)
+	targets := map[string]bool{}
+	for range 8 {
+		uris := c.listURIs(variant)
+		address := strings.Replace(uris[len(uris)-1], holder.url, c.relays["edge-1"].url, 1)
+		response, _ := c.fetch(address+"?hops=1", http.StatusTemporaryRedirect)
+		target, _, _ := strings.Cut(response.Header.Get("Location"), streamPrefix)
+		targets[target] = true
+		c.publish(1)
+	}
+	if len(targets) != 1 {
+		t.Errorf("the segments were redirected to %v, expected one relay", targets)
+	}
+}
+
+func TestLongChainOfRedirectsIsNotKept(t *testing.T) {
+	for hopCount, expected := range []bool{true, true, false, false} {
+		current := session{redirectedHopCount: hopCount}
+		next := current.redirected
+		next.Sequence++
+		if actual := current.keepsTarget(next, hopCount); actual != expected {
+			t.Errorf("keepsTarget = %v after %d redirects, expected %v", actual, hopCount, expected)
+		}
+	}
+}
+
 func TestForwardedSessionIsSentBackToItsHolder(t *testing.T) {
 	c := startCluster(t, "", "edge-0", "edge-1", "edge-2")
 	listed, variant := c.relays["edge-1"], c.joinEarlier("edge-0", "edge-1")

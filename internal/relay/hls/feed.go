@@ -236,6 +236,7 @@ func (f *feed) addEntry(entry *live.Entry) {
 		item.Ladder = f.previousLadder
 	}
 	item.EndedAt, item.ArrivedAt = endedAt, now
+	item.StartsShow = prefix.Sequence == segment.NewSequence(f.status.Show, 0)
 	f.segmentAt = now
 	if prefix.IsComplete {
 		f.window.Insert(item)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
+	"github.com/vokalo-live/vokalo/internal/platform/prefetch"
 	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/wire"
@@ -16,16 +17,19 @@ import (
 const connectionsPerSession = 3
 
 // ServeSession is ServeResource for the playlists and media of a running session, and for those on a connection that
-// has served one. The session's budget limits them.
+// has served one. The session's budget limits them. It also serves the steering requests that are due.
 func (s *Server) ServeSession(x *delivery.Exchange) bool {
 	if !x.IsRead() {
 		return false
 	}
 	r, err := parseTarget(x.Target)
-	if err != nil || r.kind == resourceSteering {
+	if err != nil {
 		return false
 	}
 	current, _ := x.GetConnectionState().(*session)
+	if r.kind == resourceSteering && !current.isSteeringDue(&r, s.convertTime(x.GetWorker().Now())) {
+		return false
+	}
 	if current == nil {
 		s.mutex.RLock()
 		current = s.sessions[r.ticket]
@@ -35,6 +39,11 @@ func (s *Server) ServeSession(x *delivery.Exchange) bool {
 		s.serveRequest(x, r, current)
 	}
 	return current != nil
+}
+
+// isSteeringDue reports whether r is of s, which may be nil, and comes no sooner than a player's would.
+func (s *session) isSteeringDue(r *request, now instant) bool {
+	return s.matches(r) && now-instant(s.steeredAt.Load()) >= steeringTTL/2
 }
 
 // ServeResource answers x if it is for a resource of a session or of the CDN, and reports whether it is. It needs the
@@ -68,13 +77,18 @@ func (s *Server) serveRequest(x *delivery.Exchange, r request, likely *session) 
 		}
 		r.peer = x.GetPeer()
 	}
-	served := &servedRequest{exchange: exchange{session: likely}, server: s, client: x}
+	served := servedRequest{exchange: exchange{session: likely}, server: s, client: x}
 	now := x.GetWorker().Now()
 	answer := s.begin(&served.exchange, r, x.Method == http.MethodHead, s.convertTime(now))
 	if served.session != nil && served.session != x.GetConnectionState() {
 		x.KeepConnection(served.session, s.CountKeptConnections())
 	}
-	served.respondOrWait(answer, now)
+	if answer != nil {
+		served.respond(answer)
+	} else {
+		waiting := new(served) // only a request that waits is on the heap
+		waiting.wait(waiting, now)
+	}
 }
 
 // CountKeptConnections returns how many connections the engine may keep open for sessions.
@@ -82,14 +96,15 @@ func (s *Server) CountKeptConnections() int {
 	return connectionsPerSession*s.countSessions() + s.SpareConnectionCount
 }
 
-func (r *servedRequest) respondOrWait(answer *response, now time.Time) {
-	if answer != nil {
-		r.client.RespondWithMedia(answer, r.getClass(answer), r.findCaptureEnd())
-		return
-	}
+func (r *servedRequest) respond(answer *response) {
+	r.client.RespondWithMedia(answer, r.getClass(answer), r.findCaptureEnd())
+}
+
+// wait has waiter retried when the feed changes, or at r.deadline.
+func (r *servedRequest) wait(waiter delivery.Waiter, now time.Time) {
 	f := r.session.feed
 	r.client.SetProducer(r)
-	f.changes.Wait(r.client.GetWorker(), r, now.Add(r.deadline-r.server.convertTime(now)))
+	f.changes.Wait(r.client, waiter, now.Add(r.deadline-r.server.convertTime(now)))
 	if f.current.Load() != r.waitsFor {
 		f.changes.Fire()
 	}
@@ -132,9 +147,24 @@ func (r *servedRequest) findCaptureEnd() time.Time {
 
 // Retry implements delivery.Waiter.
 func (r *servedRequest) Retry(now time.Time) {
-	if !r.client.IsClosed() {
-		r.respondOrWait(r.server.answer(&r.exchange, r.server.convertTime(now)), now)
+	if r.client.IsClosed() {
+		return
 	}
+	if answer := r.server.answer(&r.exchange, r.server.convertTime(now)); answer != nil {
+		r.respond(answer)
+	} else {
+		r.wait(r, now)
+	}
+}
+
+// Prefetch implements delivery.Waiter.
+func (r *servedRequest) Prefetch() { prefetch.LoadObject(r) }
+
+// ListObjects implements delivery.ObjectLister.
+func (s *session) ListObjects(list *prefetch.List) {
+	prefetch.AddObject(list, s)
+	prefetch.AddString(list, s.ticket)
+	prefetch.AddObject(list, s.placement.Load())
 }
 
 // HandleDrained implements delivery.Producer.

@@ -83,7 +83,6 @@ func (s *Server) parseJoin(x *delivery.Exchange, stream, rawQuery string) (j *jo
 	j.Parts, j.CDN = false, wire.CDNAccepted
 	j.claim = claim{hasParts: latency == "low", acceptsGzip: x.AcceptsGzip(), issuedAt: s.Now()}
 	j.path = x.MeasurePath()
-	j.claim.hasParts = j.claim.hasParts && !j.isPathLong()
 	clusterTime, _ := s.Keys.TicketClock.Read(j.claim.issuedAt)
 	j.claim.clusterTime = clusterTime.Truncate(time.Millisecond)
 	j.claim.canFailOver, j.claim.quirk = identifyPlayer(&x.Request)
@@ -93,6 +92,9 @@ func (s *Server) parseJoin(x *delivery.Exchange, stream, rawQuery string) (j *jo
 		return j, fmt.Errorf("player is %.20q, expected basic or no value", player)
 	}
 	j.claim.acceptsLower = j.AcceptLower && j.claim.canFailOver // no other player could be restored
+	j.claim.isDistant = j.isPathLong()
+	// The browser player takes only its first segment in parts there. Others would fall behind.
+	j.claim.hasParts = j.claim.hasParts && (!j.claim.isDistant || s.mayInline(j))
 	// A native viewer's ticket is for one connection, which a resume replaces. Each HLS join would add a session.
 	ticket, _ := s.Keys.VerifyTicket(j.Ticket, stream, s.Now()) // admission refuses an invalid one
 	if ticket.Kind == auth.TicketResume || ticket.Kind == auth.TicketDisplaced {
@@ -178,10 +180,15 @@ func (s *Server) answerJoin(j *join, outcome edge.Outcome) {
 func (s *Server) acceptJoin(j *join, acceptance *edge.Acceptance) {
 	j.claim.id, j.claim.epoch = acceptance.SessionID>>claimIDShift, uint16(acceptance.Broadcast.Epoch)
 	j.claim.granted, j.claim.requested = acceptance.Rendition, max(acceptance.Requested, acceptance.Rendition)
+	// A stock player reads its variants once, so they include the renditions that the broadcaster omits for now.
+	whole := acceptance.Broadcast.IncludeOmitted()
+	if acceptance.Broadcast.FindRendition(j.Rendition) < 0 {
+		j.claim.requested = edge.ResolveRendition(whole, j.Rendition)
+	}
 	if !j.claim.canFailOver {
 		j.claim.requested = j.claim.granted
 	}
-	j.claim.requestedHash = playlist.NewLadder(acceptance.Broadcast.Renditions)[j.claim.requested]
+	j.claim.requestedHash = playlist.NewLadder(whole.Renditions)[j.claim.requested]
 	s.mutex.RLock()
 	isReserved := !s.flood.isAtLimit(j.identity)
 	s.mutex.RUnlock()
@@ -194,10 +201,16 @@ func (s *Server) acceptJoin(j *join, acceptance *edge.Acceptance) {
 		s.removeSession(previous)
 	}
 	added := s.addSession(j.Stream, ticket, j.claim, acceptance.Entry, now)
-	added.feed.startStore(j.claim.granted, s.chooseNewcomerCursor(), now)
+	startVariant := j.chooseStartVariant(whole.Renditions)
+	added.feed.startStore(min(j.claim.granted, startVariant), s.chooseNewcomerCursor(), now)
 	s.adoptAcceptance(added, acceptance, j.identity, now)
 	s.mutex.Unlock()
-	s.sendMultivariant(j, ticket, acceptance.Broadcast.Renditions)
+	m, ownName := s.buildMultivariant(j, ticket, whole.Renditions)
+	if isReserved && ownName.ticket != "" && s.mayInline(j) {
+		s.sendInline(j, added, m, ownName, startVariant)
+	} else {
+		j.respond(m.buildResponse()) // a session that is never used expires
+	}
 }
 
 // chooseNewcomerCursor returns the live edge while the relay's upstream links recover. The newcomer then waits for its
@@ -250,19 +263,23 @@ func (s *Server) sendOverflow(j *join, directoryURL string) {
 	j.respond(m.buildResponse())
 }
 
-func (s *Server) sendMultivariant(j *join, ticket string, renditions []segment.Rendition) {
+// buildMultivariant also returns the session's name in the first pathway, or zero unless that is this relay's.
+func (s *Server) buildMultivariant(
+	j *join, ticket string, renditions []segment.Rendition,
+) (*multivariant, sessionName) {
 	holders := s.getRelayIndex().chooseHolders(&s.Self, j.claim, j.query.Get("via"))
 	name := sessionName{ticket: ticket, holders: formatHolders(holders), segmentRelay: formatNodeHash(&s.Self)}
-	m := multivariant{renditions: renditions[:j.claim.requested+1], startBitrate: j.getStartBitrate()}
+	m := &multivariant{renditions: renditions[:j.claim.requested+1], startBitrate: j.getStartBitrate()}
 	m.setHolders(s.Keys, j.Stream, name, holders)
+	if holders[0].ID != s.Self.ID {
+		return m, sessionName{}
+	}
 	// A handshake costs as much as many seconds of serving, so the join's connection is used again: for everything if it is
 	// multiplexed, and otherwise for steering, which can wait behind newcomers if the player needs a new connection.
-	if holders[0].ID == s.Self.ID {
-		name = name.vouchAt(&s.Self, s.Keys, j.Stream)
-		m.steeringURL = formatSessionURL(s.Self.PublicURL, j.Stream, name) + steeringName
-		if j.exchange.IsMultiplexed() && j.claim.canFailOver {
-			m.pathways[0] = newSessionPathway(m.pathways[0].id, s.Self.PublicURL, j.Stream, name)
-		}
+	name = name.vouchAt(&s.Self, s.Keys, j.Stream)
+	m.steeringURL = formatSessionURL(s.Self.PublicURL, j.Stream, name) + steeringName
+	if j.exchange.IsMultiplexed() && j.claim.canFailOver {
+		m.pathways[0] = newSessionPathway(m.pathways[0].id, s.Self.PublicURL, j.Stream, name)
 	}
-	j.respond(m.buildResponse()) // a session that is never used expires
+	return m, name
 }

@@ -42,6 +42,26 @@ func TestDrainingRelayListsASessionElsewhere(t *testing.T) {
 	}
 }
 
+func TestFullRelayThatIsNoHolderListsASessionAgain(t *testing.T) {
+	c := startCluster(t, "", "edge-0", "edge-1", "edge-2", "edge-3", "edge-4")
+	variants := c.join("edge-0", "?rendition=low")
+	path := strings.TrimPrefix(strings.TrimSuffix(variants[0], "0/live.m3u8"), c.relays["edge-0"].url) + entryName
+	listedCount := 0
+	for id, relay := range c.relays {
+		if strings.Contains(strings.Join(variants, " "), relay.url+"/") {
+			continue
+		}
+		c.fill(id, 0)
+		if listed := c.listURIs(relay.url + path); !strings.HasPrefix(listed[0], relay.url+"/") {
+			t.Errorf("got %q, expected %s first", listed, id)
+		}
+		listedCount++
+	}
+	if listedCount != 2 {
+		t.Errorf("%d relays are no holders, expected 2", listedCount)
+	}
+}
+
 func TestPlaylistBudgetDoesNotAssumeCompression(t *testing.T) {
 	plain, compressed := &session{claim: claim{hasParts: true}}, &session{claim: claim{hasParts: true, acceptsGzip: true}}
 	new(Server).placeSession(plain, placement{})

@@ -55,14 +55,23 @@ func (e *exchange) hasPosition(items []*playlist.Item, open *playlist.Item) bool
 	}
 }
 
+// refuseDistantReload answers a reload that blocks for a number over maxBlockAhead beyond the item last. That is no
+// error of the player if another relay can have listed the numbers between since last was captured.
+func refuseDistantReload(number uint64, last *playlist.Item, now instant) *response {
+	const format = "_HLS_msn is %d, more than %d beyond the last segment, %d"
+	message := fmt.Sprintf(format, number, maxBlockAhead, last.Listed.Media)
+	laterCount := uint64(max(now-last.EndedAt, 0) / shortSegmentDuration)
+	if number <= max(last.Listed.Media, last.Source.Media)+maxBlockAhead+laterCount {
+		return newUnavailableResponse("this relay is behind: %s", message)
+	}
+	return newRefusalResponse(&wire.Refusal{Code: wire.CodeBadRequest, Message: message, RetryAfterMillis: 1000})
+}
+
 // refuseBlockedReload returns nil while e may wait for its position.
 func (e *exchange) refuseBlockedReload(now instant) *response {
 	items := e.waitsFor.items
-	if last := items[len(items)-1].Listed.Media; e.blockNumber > last+maxBlockAhead {
-		const format = "_HLS_msn is %d, more than %d beyond the last segment, %d"
-		message := fmt.Sprintf(format, e.blockNumber, maxBlockAhead, last)
-		// It has a hint, since the player may come from a relay that is ahead of this one.
-		return newRefusalResponse(&wire.Refusal{Code: wire.CodeBadRequest, Message: message, RetryAfterMillis: 1000})
+	if last := items[len(items)-1]; e.blockNumber > last.Listed.Media+maxBlockAhead {
+		return refuseDistantReload(e.blockNumber, last, now)
 	}
 	if !e.mayWait(now, reloadTimeout) {
 		return newUnavailableResponse("segment %d has not arrived within %v", e.blockNumber, reloadTimeout)
@@ -300,7 +309,9 @@ func (e *exchange) chooseFirstNumber(items []*playlist.Item, p *placement, pulle
 	isFetchable := isFound && (p.isHere() || !e.hasUncachedItem(items[index:], now))
 	if !isFetchable && e.mayWait(now, timeout) || isFound && e.mayWaitForStart(items, pulled, now) {
 		e.keepSession(now)
-		e.session.fetchedAt.Store(int64(now))
+		if !e.isInline {
+			e.session.fetchedAt.Store(int64(now))
+		}
 		return false
 	}
 	e.session.firstNumber = items[index].Listed.Media

@@ -60,7 +60,7 @@ func (s *Server) tick(now instant, isDraining bool) {
 	if isDue {
 		s.sweepSessions(now)
 		s.retryLostRequests()
-		s.reportUpgradeStep(now)
+		s.reportWaitingUpgrades(now)
 		s.shareVouchers(now)
 		return
 	}
@@ -192,7 +192,7 @@ func (s *session) computePlaylistCost(isListing bool) ledger.Cost {
 	}
 	p := s.placement.Load()
 	cost := ledger.Cost{Rate: budget.ComputeHLSPlaylistCost(s.claim.getMode()), WriteRate: s.claim.getRequestRate() / 2}
-	if p.node != nil && p.Ceiling < s.claim.requested {
+	if p.node != nil && p.Ceiling < s.limitToDemand(s.claim.requested) {
 		cost.Deficit = s.getCost(s.claim.requested) - s.getCost(p.Ceiling)
 		cost.IsLowered = s.isLowered
 	}
@@ -254,7 +254,7 @@ func (s *Server) maintainReservation(current *session, isListing bool, now insta
 		if s.tryReprice(current, requested, ledger.PriorityBalance, now) || s.tryHandOff(current, wire.HandoffRebalance, requested) {
 			s.metrics.upgrades.Inc()
 		}
-	case current.entry.Deficit == 0:
+	case (current.entry.Deficit > 0) != (ceiling < current.limitToDemand(current.claim.requested)):
 		s.holdReservation(current, broadcast, ceiling, now) // reports the demand for an upgrade
 	}
 }

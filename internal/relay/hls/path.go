@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
+	"github.com/vokalo-live/vokalo/internal/segment"
 )
 
 // longRoundTrip is the shortest minimum round trip at which a player that requests one part at a time falls behind:
@@ -19,6 +20,24 @@ func (j *join) getStartBitrate() int {
 		return 0
 	}
 	return int(8 * j.path.GetInitialRate())
+}
+
+// chooseStartVariant returns the variant that a player which follows the start bitrate requests first.
+func (j *join) chooseStartVariant(renditions []segment.Rendition) int {
+	variant, maxBitrate := j.claim.requested, uint64(j.getStartBitrate())
+	for variant > 0 && maxBitrate > 0 && renditions[variant].Bitrate > maxBitrate {
+		variant--
+	}
+	return variant
+}
+
+// limitToDemand returns ceiling, or the granted variant for a distant player that requests no higher one. Such a player
+// may never measure a rate that lets it rise, and its upgrade would reserve capacity for nothing.
+func (s *session) limitToDemand(ceiling int) int {
+	if s.claim.isDistant && int(s.listedVariant.Load()) <= s.claim.granted {
+		return min(ceiling, s.claim.granted)
+	}
+	return ceiling
 }
 
 // appendStartBitrate appends nothing for a bitrate of 0.

@@ -58,7 +58,7 @@ func (s *session) computeCost(broadcast *segment.Broadcast, ceiling int) ledger.
 	// Only the holder of the playlist can upgrade a session, so only it reports the demand for that.
 	requested := ceiling
 	if s.listedAt.Load() != 0 {
-		requested = s.claim.requested
+		requested = max(ceiling, s.limitToDemand(s.claim.requested))
 	}
 	cost, rates := s.price(broadcast)
 	cost.IsLowered = s.isLowered
@@ -90,17 +90,25 @@ func (s *Server) isRequestedUnavailable(current *session) bool {
 // mayUpgrade reports whether a session with the variants up to ceiling may now be given the requested one.
 // Lowered viewers are restored first.
 func (s *Server) mayUpgrade(current *session, ceiling int) bool {
-	if ceiling >= s.getUpgradeCeiling(current.claim) || s.isRequestedUnavailable(current) {
+	if ceiling >= current.limitToDemand(s.getUpgradeCeiling(current.claim)) || s.isRequestedUnavailable(current) {
 		return false
+	}
+	if current.getCost(ceiling) >= current.getCost(current.claim.requested) && current.hasOmittedRenditions() {
+		return false // it would later rise without a check of the capacity
 	}
 	viewers := s.Admission.GetTotal(ledger.KindViewer, ledger.KindHLS, ledger.KindPlaylist)
 	return current.isLowered || viewers.LoweredCount == 0
 }
 
+func (s *session) hasOmittedRenditions() bool {
+	broadcast := s.feed.getBroadcast()
+	return broadcast != nil && len(broadcast.Omitted) > 0
+}
+
 // takeOverPlaylists is called, without Server.mutex, when a player begins to take its playlists from this relay. What the
 // relay knew of the session may be from before an upgrade elsewhere.
 func (s *Server) takeOverPlaylists(e *exchange, now instant) {
-	current, ceiling := e.session, s.getOwedCeiling(e.session.claim)
+	current, ceiling := e.session, e.session.limitToDemand(s.getOwedCeiling(e.session.claim))
 	e.isTakeover = true
 	current.mutex.Lock()
 	current.holders, current.voucher = strings.Clone(e.holders), strings.Clone(e.voucher)
@@ -111,7 +119,9 @@ func (s *Server) takeOverPlaylists(e *exchange, now instant) {
 	current.mutex.Unlock()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.removeUnlisted(current)
+	if !e.isInline {
+		s.removeUnlisted(current)
+	}
 	p := current.placement.Load()
 	switch {
 	case ceiling <= p.Ceiling, current.isRemoved.Load():

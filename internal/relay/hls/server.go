@@ -75,6 +75,7 @@ type Server struct {
 	retries             retryTable
 	cdnPeers            cdnPeers
 	metrics             metrics
+	minInlineRoundTrip  atomic.Int64 // the constant, except in tests
 
 	mutex              sync.RWMutex
 	sessions           map[string]*session // by session.ticket
@@ -105,6 +106,7 @@ func NewServer(options Options) *Server {
 		sessions: map[string]*session{}, feedsByStream: map[string]*feed{},
 		endedFeedsByStream: map[string]*feed{}, unlistedWeights: map[uint64]float64{},
 	}
+	s.minInlineRoundTrip.Store(int64(minInlineRoundTrip))
 	factory := promauto.With(options.Registerer)
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: "vokalo_hls_" + name + "_total", Help: help})

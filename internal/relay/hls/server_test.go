@@ -25,7 +25,7 @@ func TestSessionPlaysToTheEnd(t *testing.T) {
 			r, variant := c.relays["edge-0"], c.join("edge-0", "")[1]
 			directory := strings.TrimSuffix(variant, playlist.FileName)
 			c.play(variant, "edge-0", 1)
-			c.fetch(variant+"?_HLS_msn=106", http.StatusBadRequest)
+			c.fetch(variant+"?_HLS_msn=1000", http.StatusBadRequest)
 			set := c.buildSet(true)
 			time.AfterFunc(20*time.Millisecond, func() { c.stream.PublishParts(segment.NewSingleParts(set), 0) })
 			c.play(variant+"?_HLS_msn=104", "edge-0", 1)

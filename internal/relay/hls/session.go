@@ -48,6 +48,8 @@ type session struct {
 	placement atomic.Pointer[placement] // replaced under Server.mutex
 	isRemoved atomic.Bool
 	hasListed atomic.Bool // it has been sent a playlist
+	// listedVariant is that of the latest request for a playlist.
+	listedVariant atomic.Int32
 
 	// Instants, or 0 for never.
 	activeAt       atomic.Int64
@@ -62,15 +64,16 @@ type session struct {
 	budgetRate   atomic.Int64 // wire bytes per second
 	budgetBucket tokenBucket
 
-	mutex             sync.Mutex
-	route             playlist.Route
-	awaitedSince      instant       // of its first request for a playlist
-	firstNumber       uint64        // of its playlists
-	firstPartedNumber uint64        // see playlist.Media
-	redirected        playlist.Name // the latest media that was redirected to another relay
-	isTargetUntried   bool          // no other media has been redirected to that relay
-	holders           string        // sessionName.holders
-	voucher           string        // sessionName.voucher
+	mutex              sync.Mutex
+	route              playlist.Route
+	awaitedSince       instant       // of its first request for a playlist
+	firstNumber        uint64        // of its playlists
+	firstPartedNumber  uint64        // see playlist.Media
+	redirected         playlist.Name // the latest media that was redirected to another relay
+	redirectedHopCount int           // of the request for that media
+	isTargetUntried    bool          // no other media has been redirected to that relay
+	holders            string        // sessionName.holders
+	voucher            string        // sessionName.voucher
 
 	// Guarded by Server.mutex.
 	entry         *ledger.Entry // of a viewer while placement.isReserved, and otherwise of its playlists alone
@@ -87,13 +90,17 @@ type session struct {
 	ignoredAt instant
 }
 
-// wasRedirected reports whether a request for name repeats the latest one that was redirected. After an error, a player
-// of parts requests their segment from its start.
-func (s *session) wasRedirected(name playlist.Name) bool {
+// keepsTarget reports whether a request for name, after hopCount redirects, goes where the session is placed. Each
+// segment thus follows the previous one to the session's reservation, instead of searching again and leaving another.
+// A request that comes again does not: its target has failed, or has named this relay in turn. Nor does one that is
+// redirected to a relay which has so far been the first to get the session's requests, or one that has been redirected
+// twice: a longer chain of full relays takes as long as the segment lasts, so its player would never catch up.
+func (s *session) keepsTarget(name playlist.Name, hopCount int) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	isLaterPart := name.Kind == playlist.KindPart && name.PartIndex > s.redirected.PartIndex
-	return name.Sequence == s.redirected.Sequence && !isLaterPart
+	isRepeated := name.Sequence == s.redirected.Sequence && !isLaterPart
+	return !isRepeated && (hopCount == 0 || hopCount == 1 && s.redirectedHopCount == 1)
 }
 
 // matches reports whether r belongs to s, which saves a connection the lookup.
@@ -151,7 +158,8 @@ func (s *Server) addSession(stream, ticket string, c claim, entry *ledger.Entry,
 	}
 	s.Admission.SetSession(entry, added)
 	added.activeAt.Store(int64(now))
-	s.placeSession(added, placement{Destination: playlist.Destination{Ceiling: s.getOwedCeiling(c)}})
+	ceiling := added.limitToDemand(s.getOwedCeiling(c))
+	s.placeSession(added, placement{Destination: playlist.Destination{Ceiling: ceiling}})
 	s.sessions[added.ticket] = added
 	s.ordered = append(s.ordered, added)
 	if c.hasParts {

@@ -86,6 +86,7 @@ type request struct {
 	sessionName
 	kind         resourceKind
 	isCDN        bool
+	isInline     bool // the relay makes it for a join, so it does not show that a player uses the session
 	stream       string
 	variantIndex int // VARIANT or RENDITION
 
@@ -190,7 +191,7 @@ func (r *request) parseCDNResource(path string) error {
 		return r.parseMedia(directory, name)
 	}
 	r.kind = resourcePlaylist
-	_, _ = fmt.Sscanf(name, cdnPlaylistFormat, &r.anchorHash, &r.quirk) // the comparison detects an error
+	r.anchorHash, r.quirk = scanCDNPlaylistName(name) // the comparison detects an error
 	if r.quirk > playlist.QuirkKeepsSharedTimeline || name != formatCDNPlaylistName(r.anchorHash, r.quirk) {
 		return fmt.Errorf("playlist is %.40q, expected one that %s lists", name, entryName)
 	}
@@ -198,6 +199,12 @@ func (r *request) parseCDNResource(path string) error {
 }
 
 const cdnPlaylistFormat = "live-%d-%d.m3u8"
+
+// scanCDNPlaylistName has variables of its own, because Sscanf would move every request to the heap.
+func scanCDNPlaylistName(name string) (anchorHash uint16, quirk playlist.Quirk) {
+	_, _ = fmt.Sscanf(name, cdnPlaylistFormat, &anchorHash, &quirk)
+	return anchorHash, quirk
+}
 
 func formatCDNPlaylistName(anchorHash uint16, quirk playlist.Quirk) string {
 	return fmt.Sprintf(cdnPlaylistFormat, anchorHash, quirk)

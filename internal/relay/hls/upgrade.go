@@ -1,10 +1,9 @@
 package hls
 
 import (
-	"slices"
 	"time"
 
-	"github.com/vokalo-live/vokalo/internal/topology"
+	"github.com/vokalo-live/vokalo/internal/relay/admission"
 )
 
 // firstHintTimeout after its start, a relay stops waiting for the directory's first hint. It covers an election.
@@ -36,19 +35,13 @@ func (s *Server) mayMissUpgrade(c claim, now instant) bool {
 	return !isSynchronized
 }
 
-// reportUpgradeStep tells admission up to which time the sessions began that are next in line for an upgrade.
-// It needs Server.mutex.
-func (s *Server) reportUpgradeStep(now instant) {
-	var issueTimes []time.Time
+// reportWaitingUpgrades tells admission of the sessions that are below their requested variant. It needs Server.mutex.
+func (s *Server) reportWaitingUpgrades(now instant) {
+	var waiting []admission.WaitingUpgrade
 	for _, current := range s.listSessions() {
-		if current.isListing(now) && current.placement.Load().Ceiling < current.claim.requested {
-			issueTimes = append(issueTimes, current.claim.clusterTime)
+		if deficit := current.entry.Deficit; deficit > 0 && current.isListing(now) {
+			waiting = append(waiting, admission.WaitingUpgrade{StartedAt: current.claim.clusterTime, Rate: deficit})
 		}
 	}
-	var stepTime time.Time
-	if len(issueTimes) > 0 {
-		slices.SortFunc(issueTimes, time.Time.Compare)
-		stepTime = issueTimes[len(issueTimes)/topology.UpgradeStepCount].Add(time.Millisecond)
-	}
-	s.Admission.SetUpgradeStep(stepTime)
+	s.Admission.SetWaitingUpgrades(waiting)
 }

@@ -142,7 +142,7 @@ func (l *Ledger) GetCoreLimit() float64 { return l.coreLimit }
 func (l *Ledger) GetLinkRate() float64 { return l.link.rate }
 
 // IsLate reports whether admitted sessions were behind schedule at the latest Observe. Nothing should be added then.
-func (l *Ledger) IsLate() bool { return l.isLate }
+func (l *Ledger) IsLate() bool { return l.isLate || l.mayBeCut }
 
 // GetRedirectRate returns the redirected newcomers per second whose handshakes the CPU can answer. It may be +Inf.
 func (l *Ledger) GetRedirectRate() float64 {

@@ -124,6 +124,7 @@ type Ledger struct {
 	link      *linkEstimator
 	resources *resource.Model
 	intake    intakeMeter
+	egress    egressMeter
 	// coreLimit is that of the process and its children together.
 	coreLimit float64
 	// typical is the moving average of what recent viewers requested. typicalRate is 0 until one has.
@@ -132,7 +133,10 @@ type Ledger struct {
 	// acceptedRate is the reserved rate after the latest newcomer, or the lowest at any Observe since.
 	acceptedRate float64
 	// isLate says that admitted sessions are behind schedule.
-	isLate     bool
+	isLate bool
+	// mayBeCut says that viewers are late and the link queues, and the estimate has too few samples to follow yet.
+	// Viewers that leave such a link free no capacity.
+	mayBeCut   bool
 	observedAt time.Time
 }
 

@@ -156,3 +156,20 @@ func TestOneSlowViewerDoesNotCutTheLinkRate(t *testing.T) {
 		}
 	}
 }
+
+func TestLinkThatQueuesTakesNobodyBeforeItsSamplesSufficeForACut(t *testing.T) {
+	for _, areLinksClear := range []bool{true, false} {
+		l, now := newTestLedger(), time.Unix(1000, 0)
+		evidence := Evidence{AreLinksClear: areLinksClear}
+		for network := range uint64(minViewerCount) {
+			l.Open(now, "star", Cost{Kind: KindViewer, Rate: 0.01 * testRate})
+			evidence.Delivery.AddPathSample(network, true, 1)
+		}
+		if rate := l.Observe(now, &evidence).LinkRate; rate != testRate || l.IsLate() == areLinksClear {
+			t.Errorf("with AreLinksClear %v, the rate is %.0f and IsLate is %v", areLinksClear, rate, l.IsLate())
+		}
+		if l.Observe(now.Add(impairmentTime), &Evidence{}); l.IsLate() {
+			t.Errorf("IsLate is true %v after the last late viewer", impairmentTime)
+		}
+	}
+}

@@ -15,6 +15,10 @@ const (
 	maxWriteLag = 1250 * time.Millisecond
 	// With fullLinkShare of the link reserved, a short backlog is enough for maxWriteLag.
 	fullLinkShare = 0.85
+	// A relay that has sent keptUpShare of its reserved rate for egressTickCount ticks is not falling behind, since
+	// reservations exceed the traffic by more than the rest.
+	keptUpShare     = 0.98
+	egressTickCount = 3
 	// maxTickDelay beyond TickInterval means that the whole process is behind schedule.
 	maxTickDelay = 400 * time.Millisecond
 	// The process counts on minOwnCoreShare of its cores, even if its limit falls below what transcodes hold.
@@ -35,6 +39,7 @@ const (
 type Evidence struct {
 	Delivery  Delivery        // of every viewer's socket
 	Resources resource.Sample // the zero value for a relay that only its link limits
+	SentSize  float64         // wire bytes since the relay's start
 	// IsIsolated says that the relay reaches no upstream, or that most of its subscribers hear it late.
 	IsIsolated bool
 	// AreLinksClear says that the relay's heartbeats meet no standing queue or heavy loss, which a full link would give
@@ -67,9 +72,12 @@ func (l *Ledger) Observe(now time.Time, evidence *Evidence) Estimates {
 	if childCores := l.totals[KindTranscode].Cores; childCores > 0 {
 		sample.CoreLimit = min(sample.CoreLimit, max(l.coreLimit-childCores, minOwnCoreShare*sample.CoreLimit))
 	}
-	// Resumes that catch up on a full link make writes late too. Shedding them would only fill the others' reserves.
+	// A backlog of resumes, or of segments that came late, makes writes late too. Shedding viewers for it would only
+	// fill the others' reserves.
+	liveSize := evidence.SentSize - l.GetRecordingSize()
+	isCatchingUp := l.egress.observe(now, liveSize) > keptUpShare*l.GetReserved()
 	isLinkTheCause := l.GetReserved() > fullLinkShare*l.link.rate && l.resources.HasSpareCores(sample)
-	mayLackCPU := l.isLate && !isLinkTheCause
+	mayLackCPU := l.isLate && !isCatchingUp && !isLinkTheCause
 	condition := l.resources.Observe(sample, measuredLoad, mayLackCPU || isTickLate)
 	estimates := Estimates{
 		Usage: l.resources.GetUsage(l.getLoad()), Cores: l.resources.GetCores(),
@@ -86,6 +94,8 @@ func (l *Ledger) Observe(now time.Time, evidence *Evidence) Estimates {
 	})
 	estimates.PacingRate = l.link.pacingRate
 	estimates.IsLinkSuspect = viewers.Count >= minViewerCount && now.Sub(l.link.suspectAt) < impairmentTime
+	isCut := l.link.rate < l.link.configuredRate
+	l.mayBeCut = estimates.IsLinkSuspect && !evidence.AreLinksClear && !isCut
 	return estimates
 }
 
@@ -99,6 +109,20 @@ func (l *Ledger) RecordConnection(isRedirected bool) {
 	if isRedirected {
 		l.intake.redirectedCount++
 	}
+}
+
+// egressMeter has the latest readings of the bytes sent for live streams, oldest first.
+type egressMeter [egressTickCount]struct {
+	at   time.Time
+	size float64
+}
+
+// observe returns the rate since the oldest reading, which is near 0 until the meter is full.
+func (m *egressMeter) observe(now time.Time, sentSize float64) (rate float64) {
+	rate = (sentSize - m[0].size) / now.Sub(m[0].at).Seconds()
+	copy(m[:], m[1:])
+	m[egressTickCount-1].at, m[egressTickCount-1].size = now, sentSize
+	return rate
 }
 
 // intakeMeter measures the work for clients that are not admitted, which has no entry and gets what the entries leave.

@@ -13,6 +13,7 @@ const saturatedReplayShare = 0.9
 // replayMeter measures what the players of recordings use. They are below every priority: no other decision counts
 // them, and their limit falls as entries are added. The ledger needs their load to tell its CPU time from the entries'.
 type replayMeter struct {
+	totalSize               atomic.Int64
 	responseCount, wireSize atomic.Int64 // since the latest Observe
 	rate                    float64      // before it
 }
@@ -34,7 +35,14 @@ func (m *replayMeter) takeLoad(load resource.Load, elapsed time.Duration) resour
 func (l *Ledger) RecordReplay(wireSize int) {
 	l.replay.responseCount.Add(1)
 	l.replay.wireSize.Add(int64(wireSize))
+	l.replay.totalSize.Add(int64(wireSize))
 }
+
+// RecordHallRead counts a child's read of the halls, which loads only the site's link. It is safe for concurrent use.
+func (l *Ledger) RecordHallRead(wireSize int) { l.replay.totalSize.Add(int64(wireSize)) }
+
+// GetRecordingSize returns the total of RecordReplay and RecordHallRead.
+func (l *Ledger) GetRecordingSize() float64 { return float64(l.replay.totalSize.Load()) }
 
 // GetReplayLimit returns the rate that the entries leave to all replay, in responses of responseSize wire bytes.
 func (l *Ledger) GetReplayLimit(responseSize float64) float64 {

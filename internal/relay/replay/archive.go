@@ -35,6 +35,8 @@ type archive struct {
 	reads  *readLimiter
 	// awaitSiteLink is Server.awaitSiteLink.
 	awaitSiteLink func(ctx context.Context, key segmentKey, wireSize int) error
+	// readParentIndex is Server.readParentIndex.
+	readParentIndex func(context.Context, history.IndexRequest) *history.IndexAnswer
 
 	lowestEpoch uint32 // a listing may leave out the epochs below it
 	payloadSize int    // of the last payload that was read, or 0

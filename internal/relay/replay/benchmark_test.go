@@ -1,21 +1,25 @@
 package replay
 
 import (
+	"bytes"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
-	"strings"
+	"runtime/debug"
 	"testing"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/link"
 	originserver "github.com/vokalo-live/vokalo/internal/origin"
 	"github.com/vokalo-live/vokalo/internal/origin/history"
 	"github.com/vokalo-live/vokalo/internal/origin/origintest"
 	"github.com/vokalo-live/vokalo/internal/origin/store"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/timeline"
+	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 // writeShow stores a show of count small segments, with its timeline and outlines, as a hall's ingest does.
@@ -51,7 +55,8 @@ func writeShow(b *testing.B, directory string, count uint32) store.FileSystem {
 	return disk
 }
 
-// BenchmarkDayLongPlaylist requests the playlist of 24 hours from two real halls, through a relay with empty caches.
+// BenchmarkDayLongPlaylist requests the playlist of 24 hours from two real halls, through a central relay and an edge
+// with empty caches. It also reports the first request after the halls' start.
 func BenchmarkDayLongPlaylist(b *testing.B) {
 	const count = 86_400
 	keyDirectory := filepath.Join(b.TempDir(), "keys")
@@ -68,19 +73,36 @@ func BenchmarkDayLongPlaylist(b *testing.B) {
 		requireNoError(b, err)
 		defer started.Stop()
 	}
-	fetchPlaylist := func() {
-		server := NewServer(Options{
-			Keys: keys.Relay, GetView: shard.GetView, Ledger: newTestLedger(1e9), Logger: slog.New(slog.DiscardHandler),
-			GetSpareRate: func() float64 { return 1e9 }, CountKeptConnections: func() int { return 0 },
-		})
-		response, path := httptest.NewRecorder(), FormatSharedPath("shop", token)+"/latest/"+PlaylistName
-		server.playerHandler.Handler.ServeHTTP(response, httptest.NewRequest(http.MethodGet, path, nil))
-		if listedCount := strings.Count(response.Body.String(), segmentSuffix); listedCount != count {
-			b.Fatalf("got %d segments in %.200s, expected %d", listedCount, response.Body, count)
-		}
+	options := Options{
+		Keys: keys.Relay, GetView: shard.GetView, Ledger: newTestLedger(1e9), Logger: slog.New(slog.DiscardHandler),
+		GetSpareRate: func() float64 { return 1e9 }, CountKeptConnections: func() int { return 0 },
 	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	requireNoError(b, err)
+	go link.Serve(b.Context(), listener, keys.Relay, map[link.Service]link.Handler{link.ServiceHistory: {
+		Options: link.Options{Keys: keys.Relay, NodeID: "central", Bulk: true, Timeout: history.LinkTimeout},
+		Roles:   []topology.Role{topology.RoleRelay}, Serve: NewServer(options).ServeChild,
+	}}, options.Logger)
+	pool := &originPool{keys: keys.Relay, byAddress: map[string]*origin{}}
+	central := pool.getOriginLocked(listener.Addr().String(), history.DialParent)
+	fetchPlaylist := func() time.Duration {
+		start, edge := time.Now(), NewServer(options)
+		edge.findParent = func(segmentKey) parent { return central }
+		response, path := httptest.NewRecorder(), FormatSharedPath("shop", token)+"/latest/"+PlaylistName
+		edge.playerHandler.Handler.ServeHTTP(response, httptest.NewRequest(http.MethodGet, path, nil))
+		elapsed := time.Since(start)
+		if listedCount := bytes.Count(response.Body.Bytes(), []byte(segmentSuffix)); listedCount != count {
+			b.Fatalf("got %d segments in %.200s, expected %d", listedCount, response.Body, count)
+		} else if central.isAvoided() {
+			b.Fatal("the edge has read the halls itself")
+		}
+		return elapsed
+	}
+	debug.FreeOSMemory()        // which new processes would not have
 	time.Sleep(3 * time.Second) // the halls compare their inventories
+	firstTime := fetchPlaylist()
 	for b.Loop() {
 		fetchPlaylist()
 	}
+	b.ReportMetric(float64(firstTime.Milliseconds()), "first-ms")
 }

@@ -66,7 +66,11 @@ func (r *fileReader) ReadAt(destination []byte, offset int64) (size int, err err
 }
 
 func (r *fileReader) loadPiece(p *piece) error {
-	stored, err := r.readSegment(p.source.first, p.source.rendition)
+	var stored *segment.Segment
+	err := r.readFileRanges([]selection{p.source}, func(read *segment.Segment) error {
+		stored = read
+		return nil
+	})
 	if err != nil || stored == nil {
 		return cmp.Or(err, fmt.Errorf("segment %v is no longer stored: %w", p.source.first, errOutdatedIndex))
 	}

@@ -39,14 +39,15 @@ func (c *Catalog) newExchange(ctx context.Context, stream string, show uint32, q
 	return c.server.newExchange(request)
 }
 
-// FindShow returns the stored epochs of a show. A *wire.Refusal says that there are none.
-func (c *Catalog) FindShow(ctx context.Context, stream string, show uint32) (topology.Recording, error) {
+// FindShow returns the stored epochs of a show, and whether the last has an end. A *wire.Refusal says that there are
+// none.
+func (c *Catalog) FindShow(ctx context.Context, stream string, show uint32) (topology.Recording, bool, error) {
 	epochs, err := c.newExchange(ctx, stream, show, nil).listShow(show)
 	if err != nil {
-		return topology.Recording{}, err
+		return topology.Recording{}, false, err
 	}
 	span := segment.NewEpochSpan(epochs[0].Broadcast.Epoch, epochs[len(epochs)-1].Broadcast.Epoch)
-	return topology.Recording{Show: epochs[0].Show, Span: span}, nil
+	return topology.Recording{Show: epochs[0].Show, Span: span}, epochs[len(epochs)-1].Ended, nil
 }
 
 // FindCue returns the date of a show's cue, and the show's ID, which it also does with ErrNotYetStored.

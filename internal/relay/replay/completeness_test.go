@@ -127,14 +127,18 @@ func TestReadsFromOriginsKeepToTheSpareRate(t *testing.T) {
 
 func TestDeletionAbortsADownload(t *testing.T) {
 	sets, _ := packageClip(t)
-	h := newObservedHall(&memoryHall{sets: sets, absence: history.NotYet})
-	h.afterRead = func() {
-		if h.payloadCount.Load() > 0 {
-			h.setContents(&memoryHall{absence: history.Gone})
+	for _, maxCachedSize := range []uint64{0, maxCachedFileSize} {
+		h := newObservedHall(&memoryHall{sets: sets, absence: history.NotYet})
+		h.afterRead = func() {
+			if h.payloadCount.Load() > 0 {
+				h.setContents(&memoryHall{absence: history.Gone})
+			}
 		}
-	}
-	if file, err := startServer(t, 1e9, h).fetch(t, "/1/"+FileName, http.StatusOK); err == nil {
-		t.Errorf("the download ended normally after %d bytes", len(file))
+		server := startServer(t, 1e9, h)
+		server.maxCachedFileSize = maxCachedSize
+		if file, err := server.fetch(t, "/1/"+FileName, http.StatusOK); err == nil {
+			t.Errorf("with files cached up to %d bytes, the download ended normally after %d", maxCachedSize, len(file))
+		}
 	}
 }
 

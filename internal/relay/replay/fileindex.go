@@ -135,7 +135,7 @@ func (e *exchange) extendIndex(index *fileIndex, m remuxer, ranges []selection) 
 		ranges[position].first = max(ranges[position].first, previous.source.last+1)
 	}
 	var buffer []byte
-	return e.archive.readRanges(e.Context(), ranges, true, func(stored *segment.Segment) (err error) {
+	return e.readFileRanges(ranges, func(stored *segment.Segment) (err error) {
 		before := m
 		if buffer, err = m.appendSegment(buffer[:0], stored); err != nil {
 			return err

@@ -27,6 +27,7 @@ const (
 
 // hall is one copy of a stream's history.
 type hall interface {
+	pictureOwner
 	readSegments(ctx context.Context, stream string, first, last segment.Sequence, renditions history.Renditions) ([]history.Result, error)
 	listBroadcasts(ctx context.Context, stream string, lowestEpoch, highestEpoch uint32) (history.Listing, error)
 	listOutlines(ctx context.Context, stream string, first, last segment.Sequence) ([]history.Outline, error)

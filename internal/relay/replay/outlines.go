@@ -4,11 +4,17 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 
 	"github.com/vokalo-live/vokalo/internal/origin/history"
+	"github.com/vokalo-live/vokalo/internal/platform/panics"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/timeline"
 )
+
+// pageRunLength segments are one read of outlines. The reads of a long show run at once, since each waits for a disk,
+// and all but the last are the same for every relay while the show grows.
+const pageRunLength = 1 << 14
 
 // listOutlines returns the outlines of the stored segments of r, in order. withCues also finds the cues of the segments
 // that no page has.
@@ -42,20 +48,54 @@ func (a *archive) listOutlines(ctx context.Context, r selection, withCues bool) 
 	return outlines, nil
 }
 
-// readPages returns what the first hall that answers has of r in its pages. Epochs of earlier releases have none.
+// readPages returns what a hall has of r in its pages. Epochs of earlier releases have none.
 func (a *archive) readPages(ctx context.Context, r selection) []history.Outline {
-	if !a.timelineEpochs[r.first.Epoch()] || len(a.shards) == 0 {
+	if !a.timelineEpochs[r.first.Epoch()] {
 		return nil
+	} else if r.last-r.first < pageRunLength || r.last.Index() == history.MaxSegmentIndex {
+		return a.readPageRun(ctx, r)
+	}
+	firstRun, lastRun := r.first/pageRunLength, r.last/pageRunLength
+	runs := make([][]history.Outline, lastRun-firstRun+1)
+	var reads sync.WaitGroup
+	for index := range runs {
+		start := (firstRun + segment.Sequence(index)) * pageRunLength
+		run := selection{first: max(start, r.first), last: min(start+pageRunLength-1, r.last)}
+		source := a.clone()
+		reads.Go(func() {
+			_ = panics.Call(func() error { // the read of the headers then stands in
+				runs[index] = source.readPageRun(ctx, run)
+				return nil
+			})
+		})
+	}
+	reads.Wait()
+	return slices.Concat(runs...)
+}
+
+func (a *archive) readPageRun(ctx context.Context, r selection) []history.Outline {
+	request := history.IndexRequest{Stream: a.stream, Span: segment.Span{First: r.first, Last: r.last}}
+	if answer := a.readParentIndex(ctx, request); answer != nil {
+		return answer.Outlines
+	}
+	outlines, _ := a.readHallPages(ctx, r) // the read of the headers gives the cause
+	return outlines
+}
+
+// readHallPages asks the halls until one answers.
+func (a *archive) readHallPages(ctx context.Context, r selection) ([]history.Outline, error) {
+	if len(a.shards) == 0 {
+		return nil, errNoHall
 	}
 	list := func(ctx context.Context, h hall) ([]history.Outline, error) {
 		return h.listOutlines(ctx, a.stream, r.first, r.last)
 	}
 	for outlines, err := range askHalls(ctx, a.findShard(r.first.Epoch()), indexHedgeDelay, list) {
 		if err == nil {
-			return outlines
+			return outlines, nil
 		}
 	}
-	return nil // the read of the headers gives the cause
+	return nil, errNoHall
 }
 
 // deriveOutlines reads the header of each segment of r. The results have no cues.

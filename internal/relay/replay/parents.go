@@ -31,6 +31,8 @@ const (
 type parent interface {
 	// readCached returns nil to leave the request to the halls. Its only error is history.ErrSiteLinkFull.
 	readCached(ctx context.Context, request history.CachedRequest) (*segment.Segment, error)
+	// readIndex returns nil to leave the request to the halls.
+	readIndex(ctx context.Context, request history.IndexRequest) *history.IndexAnswer
 }
 
 // findParent returns the central relay that all others ask for key, leaving out those that have lately failed. It
@@ -124,7 +126,9 @@ func (s *Server) awaitSiteLink(ctx context.Context, key segmentKey, wireSize int
 }
 
 // ServeChild answers another relay's reads of recordings until conn fails.
-func (s *Server) ServeChild(conn *link.Conn) { history.ServeCached(conn, s.readForChild) }
+func (s *Server) ServeChild(conn *link.Conn) {
+	history.ServeCached(conn, s.readForChild, s.readIndexForChild, s.readPictureForChild)
+}
 
 // readForChild implements history.CachedReader. Children share the capacity of this relay's own players. Beyond it
 // they read the halls, after awaitSiteLink.
@@ -142,9 +146,11 @@ func (s *Server) readForChild(ctx context.Context, request history.CachedRequest
 	}
 	siteTurn, cancel := context.WithTimeout(ctx, childTurnTimeout)
 	defer cancel()
-	if s.childReads.awaitTurn(siteTurn, int(min(request.HallReadSize, maxHallReadSize))) != nil {
+	hallReadSize := int(min(request.HallReadSize, maxHallReadSize))
+	if s.childReads.awaitTurn(siteTurn, hallReadSize) != nil {
 		return nil, history.ErrSiteLinkFull
-	} else if request.HallReadSize > 0 || s.GetSpareRate() < minRate {
+	} else if hallReadSize > 0 || s.GetSpareRate() < minRate {
+		s.Ledger.RecordHallRead(hallReadSize)
 		return nil, nil
 	}
 	s.childReads.addDebt(initialResponseSize) // until the size is known

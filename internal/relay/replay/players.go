@@ -34,6 +34,7 @@ const (
 // Ledger limits all responses together. admission.Controller implements it.
 type Ledger interface {
 	RecordReplay(wireSize int)
+	RecordHallRead(wireSize int)
 	GetReplayLimit(responseSize float64) float64
 	GetChildReplayRate() float64
 }

@@ -23,6 +23,8 @@ func newTestLedger(limit float64) *testLedger {
 func (l *testLedger) RecordReplay(wireSize int)      { l.sentSize.Add(int64(wireSize)) }
 func (l *testLedger) GetReplayLimit(float64) float64 { return float64(l.limit.Load()) }
 
+func (l *testLedger) RecordHallRead(int) {}
+
 func (l *testLedger) GetChildReplayRate() float64 { return float64(l.limit.Load()) }
 
 func newTestTable(playerLimit float64) (*playerTable, *testLedger) {

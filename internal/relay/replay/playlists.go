@@ -69,7 +69,7 @@ func (e *exchange) formatSelection(show []showEpoch) string {
 	case len(show) == 1:
 		return fmt.Sprint(show[0].first.Epoch())
 	}
-	return LatestEpoch // the first release stored no ID
+	return LatestEpoch // see nameOneShow
 }
 
 // formatSharedURL returns the URL of a resource with token in its path.

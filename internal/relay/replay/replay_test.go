@@ -108,6 +108,7 @@ func newTestServer(t *testing.T, spareRate float64, halls ...hall) *testServer {
 		GetSpareRate: func() float64 { return spareRate }, CountKeptConnections: func() int { return 0 },
 		Ledger: newTestLedger(4 * spareRate),
 	})
+	server.maxCachedFileSize = 0 // a test's recording stands for a long one
 	server.listShards = func(string) []storedShard { return []storedShard{{halls: slices.Clone(halls)}} }
 	return &testServer{Server: server, token: token}
 }

@@ -34,7 +34,9 @@ func serveListing(e *exchange) error {
 	if err != nil {
 		return err
 	}
-	identifyShows(broadcasts)
+	if err := e.identifyPage(broadcasts); err != nil {
+		return err
+	}
 	e.output.setContentType("application/json")
 	return json.NewEncoder(e.output).Encode(Listing{Broadcasts: append([]history.BroadcastInfo{}, broadcasts...)})
 }
@@ -63,6 +65,7 @@ func serveFile(e *exchange) error {
 	if err != nil {
 		return err
 	}
+	e.selectFileSource(show)
 	e.output.setShow(e.showID)
 	files := splitFiles(show)
 	e.output.response.Header().Set(FileCountHeader, strconv.Itoa(len(files)))
@@ -88,7 +91,7 @@ func serveFile(e *exchange) error {
 		return e.serveFileRange(m, ranges)
 	}
 	var buffer []byte
-	err = e.archive.readRanges(e.Context(), ranges, true, func(stored *segment.Segment) (err error) {
+	err = e.readFileRanges(ranges, func(stored *segment.Segment) (err error) {
 		if buffer, err = m.appendSegment(buffer[:0], stored); err == nil {
 			_, err = e.output.Write(buffer)
 		}

@@ -229,6 +229,14 @@ type serverParent struct {
 	isDown bool
 }
 
+func (p *serverParent) readIndex(ctx context.Context, request history.IndexRequest) *history.IndexAnswer {
+	if p.isDown {
+		return nil
+	}
+	request.Token = p.token
+	return p.readIndexForChild(ctx, request)
+}
+
 func (p *serverParent) readCached(ctx context.Context, request history.CachedRequest) (*segment.Segment, error) {
 	if p.isDown {
 		return nil, nil

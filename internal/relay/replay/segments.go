@@ -13,6 +13,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 	"github.com/vokalo-live/vokalo/internal/relay/hls"
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -129,10 +130,13 @@ func (s *Server) fetchSegment(ctx context.Context, key segmentKey) (*cachedSegme
 			return cached, nil
 		}
 		s.segments.removeValue(key)
-		if err := takeSlot(ctx, s.shortSlots); err != nil {
-			return nil, err
+		streamSlots := s.streamSlots[topology.HashString(key.stream)%uint64(len(s.streamSlots))]
+		for _, slots := range [...]chan struct{}{streamSlots, s.shortSlots} {
+			if err := takeSlot(ctx, slots); err != nil {
+				return nil, err
+			}
+			defer func() { <-slots }()
 		}
-		defer func() { <-s.shortSlots }()
 		stored, err := s.readUpstream(ctx, key)
 		if err != nil {
 			return nil, err
@@ -143,6 +147,13 @@ func (s *Server) fetchSegment(ctx context.Context, key segmentKey) (*cachedSegme
 	})
 }
 
+// holeError is the refusal of a segment that is absent from a stored epoch.
+type holeError struct{ refusal *wire.Refusal }
+
+func (e holeError) Error() string { return e.refusal.Error() }
+
+func (e holeError) Unwrap() error { return e.refusal }
+
 // readUpstream asks the halls for what the parent does not deliver, and for the cause.
 func (s *Server) readUpstream(ctx context.Context, key segmentKey) (*segment.Segment, error) {
 	if stored, err := s.readFromParent(ctx, key); stored != nil || err != nil {
@@ -151,7 +162,7 @@ func (s *Server) readUpstream(ctx context.Context, key segmentKey) (*segment.Seg
 	source := s.newArchive(key.stream)
 	stored, err := source.readSegment(ctx, key.sequence, key.rendition)
 	if err == nil && stored == nil {
-		absence := newRefusal(wire.CodeNotFound, "segment %v is not stored", key.sequence)
+		absence := holeError{newRefusal(wire.CodeNotFound, "segment %v is not stored", key.sequence)}
 		err = cmp.Or[error](source.checkStored(ctx, key.sequence.Epoch()), absence)
 	}
 	return stored, err

@@ -14,6 +14,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/budget"
+	"github.com/vokalo-live/vokalo/internal/httpserver/routing"
 	"github.com/vokalo-live/vokalo/internal/origin/history"
 	"github.com/vokalo-live/vokalo/internal/relay/delivery"
 	"github.com/vokalo-live/vokalo/internal/segment"
@@ -27,8 +28,10 @@ const (
 	// Requests that share a read of the halls count as one.
 	maxLongRequestCount  = 8
 	maxShortRequestCount = 16
-	slotTimeout          = time.Second
-	busyRetryAfter       = 2 * time.Second
+	// maxStreamReadCount of the latter read one stream's segments, so that a stream whose reads hang leaves some.
+	maxStreamReadCount = 12
+	slotTimeout        = time.Second
+	busyRetryAfter     = 2 * time.Second
 )
 
 // Options configures a Server. Every field is required.
@@ -44,6 +47,9 @@ type Options struct {
 	// CountKeptConnections returns how many connections the relay may keep open for others than these players.
 	CountKeptConnections func() int
 	Logger               *slog.Logger
+	// CheckAccess applies the playback policy to a live picture.
+	CheckAccess func(token, stream string) *wire.Refusal
+	Thumbnailer Thumbnailer // nil without ffmpeg
 }
 
 // Server is one relay's replay duty.
@@ -61,6 +67,11 @@ type Server struct {
 	segmentReads          batchGroup[segmentKey, *cachedSegment]
 	epochChecks           batchGroup[recordingKey, bool]
 	documentReads         batchGroup[string, *document]
+	pictures              pictureState
+	indexReads            batchGroup[indexKey, *history.IndexAnswer]
+	streamSlots           [64]chan struct{} // by the hash of the stream
+	childIndexSlots       chan struct{}
+	maxCachedFileSize     uint64
 	backlog               writeBacklog
 	writeTurn             chan struct{} // orders the writers that wait for limiter
 	listShards            func(stream string) []storedShard
@@ -73,10 +84,15 @@ func NewServer(options Options) *Server {
 	s := &Server{
 		Options: options, limiter: budget.NewLimiter(minRate), reads: newReadLimiter(options.GetSpareRate), listShards: origins.listShards,
 		longSlots: make(chan struct{}, maxLongRequestCount), shortSlots: make(chan struct{}, maxShortRequestCount),
+		childIndexSlots: make(chan struct{}, maxShortRequestCount), maxCachedFileSize: maxCachedFileSize,
 		writeTurn: make(chan struct{}, 1), players: playerTable{ledger: options.Ledger},
 		findParent: func(key segmentKey) parent { return origins.findParent(options.NodeID, key) },
 	}
+	for index := range s.streamSlots {
+		s.streamSlots[index] = make(chan struct{}, maxStreamReadCount)
+	}
 	s.childReads = newReadLimiter(func() float64 { return min(s.Ledger.GetChildReplayRate(), math.MaxInt64) })
+	s.initializePictures()
 	mux := http.NewServeMux()
 	s.AddRoutes(mux)
 	s.playerHandler = delivery.HandlerOptions{Handler: mux, Logger: options.Logger}
@@ -113,7 +129,8 @@ const FileCountHeader = "Vokalo-File-Count"
 const ShowHeader = "Vokalo-Show"
 
 // AddRoutes registers the replay endpoints.
-func (s *Server) AddRoutes(mux *http.ServeMux) {
+func (s *Server) AddRoutes(mux routing.Registrar) {
+	s.addPictureRoutes(mux)
 	mux.Handle("GET "+FormatListPath("{stream}"), s.newHandler(s.shortSlots, serveListing))
 	for _, path := range []string{FormatListPath("{stream}"), FormatSharedPath("{stream}", "{token}")} {
 		prefix := "GET " + path + "/{epoch}/"
@@ -142,6 +159,9 @@ type exchange struct {
 	renditions      []segment.Rendition
 	lastStored      segment.Sequence // of the show, whatever the dates
 	isClip, isEnded bool
+	// selectFileSource sets these.
+	isFileCached bool
+	confirmedAt  time.Time
 }
 
 // newExchange returns an exchange that has no token and no response.
@@ -162,7 +182,7 @@ func newRefusal(code, format string, arguments ...any) *wire.Refusal {
 func (s *Server) newArchive(stream string) *archive {
 	return &archive{
 		stream: stream, shards: s.listShards(stream), reads: s.reads, awaitSiteLink: s.awaitSiteLink,
-		timelineEpochs: map[uint32]bool{},
+		readParentIndex: s.readParentIndex, timelineEpochs: map[uint32]bool{},
 	}
 }
 

@@ -20,6 +20,16 @@ func (s *storedShard) demoteHall(failed hall) {
 	s.halls = append(slices.DeleteFunc(s.halls, func(other hall) bool { return other == failed }), failed)
 }
 
+// clone returns an archive whose reads may run beside those of a, if neither lists broadcasts meanwhile.
+func (a *archive) clone() *archive {
+	cloned := *a
+	cloned.shards = slices.Clone(a.shards)
+	for index := range cloned.shards {
+		cloned.shards[index].halls = slices.Clone(a.shards[index].halls)
+	}
+	return &cloned
+}
+
 // findShard returns the shard of epoch. a.shards must not be empty.
 func (a *archive) findShard(epoch uint32) *storedShard {
 	index := len(a.shards) - 1
@@ -57,7 +67,24 @@ func (a *archive) findBroadcast(ctx context.Context, epoch uint32) (*history.Bro
 
 // listBroadcasts returns the newest broadcasts up to highestEpoch (0 for no limit), newest first. A shard that
 // cannot answer is an error, since a shorter list would hide recordings.
-func (a *archive) listBroadcasts(ctx context.Context, highestEpoch uint32) (broadcasts []history.BroadcastInfo, err error) {
+func (a *archive) listBroadcasts(ctx context.Context, highestEpoch uint32) ([]history.BroadcastInfo, error) {
+	request := history.IndexRequest{Stream: a.stream, LowestEpoch: a.lowestEpoch, HighestEpoch: highestEpoch}
+	answer := a.readParentIndex(ctx, request)
+	if answer == nil {
+		return a.listHallBroadcasts(ctx, highestEpoch)
+	}
+	for _, info := range answer.Broadcasts {
+		if info.HasTimeline {
+			a.timelineEpochs[info.Broadcast.Epoch] = true
+		}
+	}
+	return slices.Clone(answer.Broadcasts), nil
+}
+
+// listHallBroadcasts is listBroadcasts without a parent.
+func (a *archive) listHallBroadcasts(
+	ctx context.Context, highestEpoch uint32,
+) (broadcasts []history.BroadcastInfo, err error) {
 	if len(a.shards) == 0 {
 		return nil, errNoHall
 	}

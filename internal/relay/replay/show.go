@@ -6,7 +6,6 @@ import (
 	"net/url"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/vokalo-live/vokalo/internal/media"
 	"github.com/vokalo-live/vokalo/internal/origin/history"
@@ -14,11 +13,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
-const (
-	// maxInterruption is the longest time between two epochs of one show, if the later was stored without its show's ID.
-	maxInterruption   = time.Minute
-	maxShowEpochCount = 2000
-)
+const maxShowEpochCount = 2000
 
 // showEpoch is the selected range of one epoch of a show: the consecutive epochs that viewers saw as one
 // broadcast, through changes of bitrate or codec parameters and through reconnections.
@@ -117,21 +112,6 @@ func (e *exchange) selectEpochs(broadcasts []history.BroadcastInfo, maxSegmentCo
 	return show, nil
 }
 
-// identifyShows corrects the Show of consecutive broadcasts, newest first. A grant that is issued just after an explicit
-// end still names the ended show. Its own show has the ID that the directory then gives it: the ended epoch plus 1.
-func identifyShows(broadcasts []history.BroadcastInfo) {
-	var lowestID uint32
-	for index := range slices.Backward(broadcasts) {
-		info := &broadcasts[index]
-		if info.Show != 0 {
-			info.Show = max(info.Show, lowestID)
-		}
-		if info.Ended {
-			lowestID = info.Broadcast.Epoch + 1
-		}
-	}
-}
-
 // listShow returns the epochs of the show with id, or of the latest if id is 0, oldest first.
 func (e *exchange) listShow(id uint32) (show []history.BroadcastInfo, err error) {
 	var listed []history.BroadcastInfo // newest first
@@ -147,7 +127,9 @@ func (e *exchange) listShow(id uint32) (show []history.BroadcastInfo, err error)
 		listed = append(listed, broadcasts...)
 		isComplete := len(broadcasts) < history.MaxListedBroadcasts || listed[len(listed)-1].Broadcast.Epoch == 1
 		if id != 0 && (isComplete || listed[len(listed)-1].Broadcast.Epoch < id) { // no epoch of a show is below its ID
-			identifyShows(listed)
+			if err := e.identifyShows(listed); err != nil {
+				return nil, err
+			}
 			e.isEnded = len(listed) > 0 && listed[0].Show > id
 			listed = slices.DeleteFunc(listed, func(info history.BroadcastInfo) bool { return info.Show != id })
 			break
@@ -157,11 +139,12 @@ func (e *exchange) listShow(id uint32) (show []history.BroadcastInfo, err error)
 			if isJoined, err = e.isSameShow(&listed[checkedCount+1], &listed[checkedCount]); err != nil {
 				return nil, err
 			} else if !isJoined {
-				identifyShows(listed)
+				correctShows(listed)
 				listed = listed[:checkedCount+1]
 			}
 		}
 		if !isJoined || isComplete {
+			nameOneShow(listed)
 			break
 		} else if len(listed) >= maxShowEpochCount {
 			return nil, newRefusal(wire.CodeBadRequest, "the show does not start within the latest %d epochs: name an epoch", maxShowEpochCount)
@@ -173,18 +156,6 @@ func (e *exchange) listShow(id uint32) (show []history.BroadcastInfo, err error)
 	}
 	slices.Reverse(listed)
 	return listed, nil
-}
-
-// isSameShow reports whether the epoch next continues the show of previous.
-func (e *exchange) isSameShow(previous, next *history.BroadcastInfo) (bool, error) {
-	switch {
-	case previous.Ended || previous.Broadcast.Format != segment.FormatFMP4:
-		return false, nil
-	case next.Show != 0:
-		return next.Show <= previous.Broadcast.Epoch, nil
-	}
-	last, err := e.readSegment(segment.NewSequence(previous.Broadcast.Epoch, previous.LastIndex), 0)
-	return last != nil && next.StartTime.Sub(last.CaptureTime.Add(last.Duration)) <= maxInterruption, err
 }
 
 // compareEpochs sets the flags of next from the segments on both sides of its start.

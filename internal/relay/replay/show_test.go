@@ -2,6 +2,7 @@ package replay
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"slices"
@@ -109,6 +110,41 @@ func TestShowIsSelectedByItsID(t *testing.T) {
 	}
 	server.fetch(t, "/"+ShowPrefix+"2/"+FileName, http.StatusNotFound)
 	server.fetch(t, "/"+ShowPrefix+"1/"+FileName+"?last=1", http.StatusBadRequest)
+}
+
+func TestShowsOfTheFirstReleaseHaveIDs(t *testing.T) {
+	sets, _ := packageClip(t)
+	hall := epochHall{{sets: sets[:2], isEnded: true}, {sets: sets[:3], start: 3 * time.Second}}
+	expected := []uint32{1, 2}
+	for index := range history.MaxListedBroadcasts { // a show whose start is on the listing's second page
+		hall = append(hall, testEpoch{sets: sets[:1], start: time.Hour + time.Duration(index)*time.Second})
+		expected = append(expected, 3)
+	}
+	hall = append(hall, testEpoch{sets: sets[:4], start: 2 * time.Hour})
+	expected = append(expected, uint32(len(hall)))
+	server := startServer(t, 1e9, &hall)
+	body, _ := server.fetch(t, "", http.StatusOK)
+	var listing Listing
+	requireNoError(t, json.Unmarshal(body, &listing))
+	for _, info := range listing.Broadcasts {
+		if epoch := info.Broadcast.Epoch; info.Show != expected[epoch-1] {
+			t.Errorf("epoch %d has show %d, expected %d", epoch, info.Show, expected[epoch-1])
+		}
+	}
+	for id, pictureCount := range map[int]int{1: 60, 2: 90, 3: 30 * history.MaxListedBroadcasts, len(hall): 120} {
+		checkPictureCount(t, server, fmt.Sprint("/", ShowPrefix, id, "/", FileName), pictureCount)
+	}
+	server.fetch(t, "/"+ShowPrefix+"4/"+FileName, http.StatusNotFound)
+	show, _, err := (&Catalog{server.Server}).FindShow(t.Context(), "shop", 0)
+	if last := uint32(len(hall)); err != nil || show.Show != last || show.Span != segment.NewEpochSpan(last, last) {
+		t.Errorf("the latest show is %+v and %v, expected epoch %d under that ID", show, err, last)
+	}
+}
+
+func TestShowOnAirAtTheFirstUpgradeKeepsItsAnnouncedID(t *testing.T) {
+	sets, _ := packageClip(t)
+	server := startServer(t, 1e9, &epochHall{{sets: sets[:4]}, {sets: sets[4:], start: 4 * time.Second, show: 1}})
+	checkPictureCount(t, server, "/"+ShowPrefix+"1/"+FileName, 240)
 }
 
 func TestChangeOfAudioFormatStartsAnotherFile(t *testing.T) {

@@ -69,7 +69,8 @@ type path struct {
 	sentAudience   int
 	isSecondFeed   bool
 	status         wire.Status
-	receivedStatus wire.Status // ahead of status; belongs to Connection.HandleFrame
+	receivedStatus wire.Status         // ahead of status; belongs to Connection.HandleFrame
+	nextOmitted    []segment.Rendition // see wire.StreamOmitted; only HandleFrame uses it
 	requests       [segment.MaxRenditions]sentRequest
 	reservations   pathReservations
 }

@@ -251,9 +251,20 @@ func (c *Connection) HandleFrame(now time.Time, frame wire.Frame) error {
 			return p.route.stream.Deliver(now, &delivery, link.ComputeTransitDelay(c.link.GetStaleness()))
 		}
 		return err
+	case wire.TypeOmitted:
+		message, err := wire.ParseStreamOmitted(frame)
+		if p := c.findPath(message.ID); err == nil && p != nil {
+			p.nextOmitted = message.Renditions
+		}
+		return err
 	case wire.TypeStreamStatus:
 		message, err := wire.ParseStreamStatus(frame)
 		if p := c.findPath(message.ID); err == nil && p != nil {
+			if message.Broadcast.Omitted, p.nextOmitted = p.nextOmitted, nil; message.Broadcast.Omitted != nil {
+				if err := message.Broadcast.Validate(); err != nil {
+					return err
+				}
+			}
 			c.queuePathEvent(p, func(time.Time) { p.status = message.Status })
 			// Subscribers must learn of a broadcast before its first delivery, which does not wait for the owner.
 			p.route.stream.BeginBroadcast(p.receivedStatus, message.Status)

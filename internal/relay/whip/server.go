@@ -19,6 +19,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/client"
 	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/httpserver/routing"
 	"github.com/vokalo-live/vokalo/internal/media"
 	"github.com/vokalo-live/vokalo/internal/media/webrtcinput"
 	"github.com/vokalo-live/vokalo/internal/wire"
@@ -68,7 +69,7 @@ type Server struct {
 }
 
 // AddRoutes serves sessions that last until ctx ends.
-func (s *Server) AddRoutes(ctx context.Context, mux *http.ServeMux) {
+func (s *Server) AddRoutes(ctx context.Context, mux routing.Registrar) {
 	endpoint := FormatPath("{stream}")
 	addRoute := func(pattern string, handle http.HandlerFunc) {
 		mux.HandleFunc(pattern, func(w http.ResponseWriter, request *http.Request) {

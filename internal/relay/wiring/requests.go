@@ -26,7 +26,8 @@ func (r *Relay) HasSession(target string) bool {
 }
 
 // hasSession reports whether target has a valid ticket of an admitted client: in its ticket parameter, or in the path
-// of an HLS resource.
+// of an HLS resource. A relay without the ticket key takes any ticket for valid: it serves nobody, and an admitted
+// client must get its refusal at once, not after a redirect to the entry port and another handshake.
 func hasSession(keys *auth.Keys, target string, now time.Time) bool {
 	path, rawQuery, _ := strings.Cut(target, "?")
 	path, isStream := strings.CutPrefix(path, "/v1/streams/")
@@ -36,9 +37,12 @@ func hasSession(keys *auth.Keys, target string, now time.Time) bool {
 		query, _ := url.ParseQuery(rawQuery) // the handler refuses a malformed one
 		encoded = query.Get("ticket")
 	}
-	if !isStream || encoded == "" {
+	switch {
+	case !isStream || encoded == "":
 		return false
-	} else if resourcePath == "ingest" {
+	case !keys.HasTicketKey():
+		return true
+	case resourcePath == "ingest":
 		return forwarding.IsResumeTicket(keys, encoded, stream, now)
 	}
 	ticket, err := keys.VerifyVouchedTicket(encoded, voucher, stream, now)

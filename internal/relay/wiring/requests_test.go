@@ -45,6 +45,24 @@ func TestOnlyAdmittedClientsHaveASession(t *testing.T) {
 	}
 }
 
+func TestRelayWithoutTheTicketKeyRedirectsNoTicketFromItsResumePort(t *testing.T) {
+	keys, now := createRelayKeys(t), time.Now()
+	resumeTicket := keys.SignTicket(auth.Ticket{Kind: auth.TicketResume, NotBefore: now}, "shop")
+	hlsTicket := keys.SignTicket(auth.Ticket{Kind: auth.TicketHLS, NotBefore: now}, "shop")
+	broadcasterTicket := keys.SignTicket(auth.Ticket{Kind: auth.TicketBroadcastResume, NotBefore: now}, "shop/ingest")
+	keys.SetTicketKeys(auth.TicketKeys{})
+	for target, expected := range map[string]bool{
+		"/v1/streams/shop/live?ticket=" + resumeTicket:              true,
+		"/v1/streams/shop/ingest?ticket=grant." + broadcasterTicket: true,
+		"/v1/streams/shop/hls/" + hlsTicket + "/0/live.m3u8":        true,
+		"/v1/streams/shop/live":                                     false,
+	} {
+		if hasSession(keys, target, now) != expected {
+			t.Errorf("hasSession(%q) is %v", target, !expected)
+		}
+	}
+}
+
 func TestTLSTicketKeysDependOnClusterAndPeriod(t *testing.T) {
 	keys := createRelayKeys(t)
 	current := keys.DeriveTLSTicketKeys(7)

@@ -2,6 +2,7 @@
 """AC2: a broadcaster with an expired token ends its show while the directory is down, and asks for a grant when it returns.
 
 With TRIGGER=grants it disconnects instead, and asks for a grant every 15 s for 75 s, which is past the show's timeout.
+With TRIGGER=halls both halls stop after the end, and start only once it has a grant.
 CONTROL=1 leaves the outage, or the periodic requests, out. The case passes if the expired token stores no further epoch.
 """
 
@@ -50,6 +51,7 @@ token = tokens["publish"] = issue_token(now - 600, now + 4 - CLOCK_TOLERANCE)
 broadcaster = Broadcaster(address, "shop", "first").attach()
 broadcaster.send_segments(7)
 broadcaster.wait_for_acks()
+stopped_halls = ["origin-a0", "origin-b0"] if os.environ.get("TRIGGER") == "halls" and not IS_CONTROL else []
 if os.environ.get("TRIGGER") == "grants":
     broadcaster.connection.shutdown(socket.SHUT_RDWR)
     for _ in range(5):
@@ -61,11 +63,15 @@ else:
     for node_id in stopped_ids:
         kill_node(node_id)
     broadcaster.send_record(END_RECORD)
-    time.sleep(15)
+    time.sleep(2 if stopped_halls else 15)
+    for node_id in stopped_halls:
+        kill_node(node_id)
     for node_id in stopped_ids:
         start_node(node_id)
 faults = []
-if grant := poll_until(request_reopening, 8, 0.02):
+if grant := poll_until(request_reopening, 20 if stopped_halls else 8, 0.02):
+    for node_id in stopped_halls:
+        start_node(node_id)
     time.sleep(3)
     successor = Broadcaster(address, "shop", "second", grant=grant)
     if successor.try_attach() == 101:

@@ -37,6 +37,7 @@ func BuildObservation(replicated *state.State, tracker *leader.Tracker, now time
 	observation.IsUnconfirmed = replicated.CheckConfirmation() != nil
 	if len(observation.Sales) > 0 {
 		observation.Catalog = summarizeStreams(tracker.GetStreamTotals())
+		observation.IsAudienceUnknown = tracker.IsAudienceUnknown(replicated, now)
 	}
 	return observation
 }

@@ -56,9 +56,6 @@ func (c *Client) Launch(ctx context.Context, id string) error {
 	if err := ValidateID(id); err != nil {
 		return err
 	}
-	if !c.hosts.hasListResults() {
-		_, _ = c.List(ctx) // a host that fails is left out
-	}
 	err := errors.New("the latest instance list of every provider host failed")
 	for refusedHosts := map[int]bool{}; ; {
 		hostIndex, isRepeat := c.hosts.assignHost(id, refusedHosts, time.Now())

@@ -65,6 +65,9 @@ func TestLaunchAvoidsHostThatIsDown(t *testing.T) {
 	requireNoError(t, err)
 	client.hosts.slowListTime = time.Hour // the choice must not depend on this machine's speed
 	isDown.Store(true)
+	if _, err := client.List(t.Context()); !errors.Is(err, ErrPartialList) {
+		t.Fatalf("list returned %v, expected ErrPartialList", err)
+	}
 	requireNoError(t, errors.Join(client.Launch(t.Context(), "a"), client.Launch(t.Context(), "b")))
 	requireInstances(t, healthy, Instance{"a", Booting}, Instance{"b", Booting})
 	if count := failureCount.Load(); count != 1 {
@@ -93,8 +96,6 @@ func TestHostThatHangsDelaysOnlyItsOwnCalls(t *testing.T) {
 	defer release()
 	client, err := NewClient([]string{hangingServer.URL, healthyServer.URL}, "secret", signTestToken)
 	requireNoError(t, err)
-	client.hosts.finishList(0, nil, nil, 0)
-	client.hosts.finishList(1, nil, nil, 0)
 
 	isHanging.Store(true)
 	firstLaunch := make(chan error, 1)

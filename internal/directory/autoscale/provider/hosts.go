@@ -2,6 +2,8 @@ package provider
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -27,8 +29,8 @@ type hostState struct {
 	launches map[string]bool
 	// listStartedAt is zero unless a list is in progress.
 	listStartedAt time.Time
-	// hasListResult is set once a list has ended. The next two describe the latest.
-	hasListResult, isDown, wasSlow bool
+	// These describe the latest list that has ended.
+	isDown, wasSlow bool
 }
 
 func newHostTable(hostCount int) *hostTable {
@@ -53,13 +55,6 @@ func (h *hostState) getRank(now time.Time, slowListTime time.Duration) []int {
 	return []int{slowness, len(h.listed) + len(h.launches)}
 }
 
-// hasListResults reports whether a list of every host has succeeded or failed.
-func (t *hostTable) hasListResults() bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return !slices.ContainsFunc(t.hosts, func(host hostState) bool { return !host.hasListResult })
-}
-
 func (t *hostTable) startList(hostIndex int, now time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -72,7 +67,8 @@ func (t *hostTable) finishList(hostIndex int, instances []Instance, err error, d
 	defer t.mutex.Unlock()
 	host := &t.hosts[hostIndex]
 	host.listStartedAt = time.Time{}
-	host.hasListResult, host.isDown, host.wasSlow = true, err != nil, duration >= t.slowListTime
+	host.isDown = err != nil && !errors.Is(err, context.Canceled) // the end of a term says nothing about the host
+	host.wasSlow = duration >= t.slowListTime
 	if err == nil {
 		host.listed = instances
 		maps.DeleteFunc(host.launches, func(id string, _ bool) bool {

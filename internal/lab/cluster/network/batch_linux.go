@@ -5,14 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/netip"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
+
+	"github.com/vokalo-live/vokalo/internal/platform/alarm"
 )
 
 const (
@@ -27,20 +27,22 @@ const (
 	udpOverhead        = ipv4HeaderSize + 8
 	// receiverCount sockets share batchPort, because writing a packet to the device
 	// also runs the receiving TCP. One peer always reaches the same socket, in order.
-	receiverCount    = 4
-	socketBufferSize = 16 << 20
+	receiverCount = 4
+	// The sockets are polled pollsPerInterval times in an interval. Waking a thread for each datagram cost more than
+	// all of its packets; see journal/load-generator.md.
+	pollsPerInterval = 4
 )
 
 // batcher carries the nodes' TCP packets between hosts, many in one UDP datagram.
 // It changes no packet and ends no connection.
 type batcher struct {
 	address netip.Addr
-	// batches holds the unsent batch of each peer. Its keys never change, and only runSender uses it.
+	// batches holds the unsent batch of each peer. Its keys never change, and only runSender uses its values.
 	batches      map[netip.Addr]*[]byte
 	maxBatchSize int
 
 	device  int
-	sockets []*net.UDPConn
+	sockets []*datagramSocket
 	stop    context.CancelFunc
 	group   sync.WaitGroup
 }
@@ -48,7 +50,7 @@ type batcher struct {
 // StartBatching sends the packets between the nodes and clients of this host,
 // which has address, and those of peers once per interval, packed into UDP
 // datagrams of up to the MTU of the address's device. It serves networks that
-// have a large MTU and a low packet rate, and adds up to interval of delay each
+// have a large MTU and a low packet rate, and adds up to 1.25 intervals of delay each
 // way. It needs root, and every peer must do the same.
 func StartBatching(address netip.Addr, peers []netip.Addr, interval time.Duration) (io.Closer, error) {
 	uplink, err := findDevice(address)
@@ -66,24 +68,21 @@ func StartBatching(address netip.Addr, peers []netip.Addr, interval time.Duratio
 	for _, peer := range peers {
 		b.batches[peer] = new([]byte)
 	}
-	if err := b.open(ctx); err != nil {
+	if err := b.open(); err != nil {
 		return nil, errors.Join(fmt.Errorf("start packet batching: %w", err), b.Close())
 	}
 	b.group.Go(func() { b.runSender(ctx, interval) })
-	for _, socket := range b.sockets {
-		b.group.Go(func() { b.runReceiver(socket) })
-	}
+	b.group.Go(func() { b.runReceiver(ctx, max(interval/pollsPerInterval, 1)) })
 	return b, nil
 }
 
-func (b *batcher) open(ctx context.Context) error {
-	listenConfig := net.ListenConfig{Control: configureBatchSocket}
+func (b *batcher) open() error {
 	for range receiverCount {
-		socket, err := listenConfig.ListenPacket(ctx, "udp4", netip.AddrPortFrom(b.address, batchPort).String())
+		socket, err := openDatagramSocket(netip.AddrPortFrom(b.address, batchPort))
 		if err != nil {
 			return err
 		}
-		b.sockets = append(b.sockets, socket.(*net.UDPConn))
+		b.sockets = append(b.sockets, socket)
 	}
 	device, err := b.createDevice()
 	if err != nil {
@@ -103,16 +102,6 @@ func (b *batcher) open(ctx context.Context) error {
 	return nil
 }
 
-func configureBatchSocket(_, _ string, raw syscall.RawConn) (err error) {
-	controlErr := raw.Control(func(descriptor uintptr) {
-		err = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1)
-		// A user namespace may not exceed the system's limit, and keeps the default size.
-		unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, socketBufferSize)
-		unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, socketBufferSize)
-	})
-	return errors.Join(controlErr, err)
-}
-
 // createDevice creates a TUN device that disappears, with its routes, when b.device is closed.
 func (b *batcher) createDevice() (device netlink.Link, err error) {
 	if b.device, err = openTunnel(batchDeviceName, 0); err != nil {
@@ -126,6 +115,7 @@ func (b *batcher) createDevice() (device netlink.Link, err error) {
 		netlink.LinkSetGSOMaxSegs(device, min(maxOffloadSegments, b.maxBatchSize/MTU)),
 		netlink.LinkSetMTU(device, MTU),
 		netlink.LinkSetTxQLen(device, batchQueueLength),
+		removeQueue(device),
 		writeSysctls(sysctl{prefix + "/forwarding", "1"}, sysctl{prefix + "/rp_filter", "0"}),
 		netlink.LinkSetUp(device),
 	)
@@ -139,20 +129,27 @@ func listBatchRules() []*netlink.Rule {
 	return []*netlink.Rule{toNode, fromNode}
 }
 
-// runSender empties the device once per interval, so the kernel's queue collects the batch.
-func (b *batcher) runSender(ctx context.Context, interval time.Duration) {
-	buffer := make([]byte, virtioHeaderSize+1<<16)
-	ticker := time.NewTicker(interval)
+// repeatAtInterval calls work until ctx ends.
+func repeatAtInterval(ctx context.Context, interval time.Duration, work func()) {
+	ticker := alarm.NewTicker(interval)
 	defer ticker.Stop()
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
+			work()
 		}
-		for deadline := time.Now().Add(interval); time.Now().Before(deadline); {
-			size, err := unix.Read(b.device, buffer)
-			if err != nil {
+	}
+}
+
+// runSender empties the device once per interval, so the kernel's queue collects the batch.
+func (b *batcher) runSender(ctx context.Context, interval time.Duration) {
+	buffer := make([]byte, virtioHeaderSize+1<<16)
+	repeatAtInterval(ctx, interval, func() {
+		for deadline := time.Now().Add(interval); time.Until(deadline) > 0; {
+			size := transferFrame(unix.SYS_READ, b.device, buffer)
+			if size == 0 {
 				break
 			}
 			_, peer := parseFrameAddresses(buffer[:size])
@@ -166,31 +163,48 @@ func (b *batcher) runSender(ctx context.Context, interval time.Duration) {
 		for peer, batch := range b.batches {
 			b.flushBatch(peer, batch)
 		}
-	}
+	})
 }
 
-// flushBatch treats a failed send as packet loss, which TCP repairs.
 func (b *batcher) flushBatch(peer netip.Addr, batch *[]byte) {
 	if len(*batch) > 0 {
-		b.sockets[0].WriteToUDPAddrPort(*batch, netip.AddrPortFrom(peer, batchPort))
+		b.sockets[0].sendDatagram(*batch, netip.AddrPortFrom(peer, batchPort))
 		*batch = (*batch)[:0]
 	}
 }
 
-// runReceiver delivers only packets that the datagram's sender could have sent to this host directly.
-func (b *batcher) runReceiver(socket *net.UDPConn) {
-	buffer := make([]byte, maxDatagramSize)
-	for {
-		size, sender, err := socket.ReadFromUDPAddrPort(buffer)
-		if errors.Is(err, net.ErrClosed) {
+// runReceiver empties the sockets once per interval: in turn, or concurrently after that took half of an interval.
+func (b *batcher) runReceiver(ctx context.Context, interval time.Duration) {
+	isBusy := false
+	repeatAtInterval(ctx, interval, func() {
+		start := time.Now()
+		var group sync.WaitGroup
+		for _, socket := range b.sockets {
+			if isBusy {
+				group.Go(func() { b.deliverBatches(socket, pollsPerInterval*interval) })
+			} else {
+				b.deliverBatches(socket, interval)
+			}
+		}
+		group.Wait()
+		isBusy = time.Since(start) > interval/2
+	})
+}
+
+// deliverBatches reads socket until it is empty, or for maxDuration. It delivers only packets that a datagram's sender
+// could have sent to this host directly.
+func (b *batcher) deliverBatches(socket *datagramSocket, maxDuration time.Duration) {
+	for start := time.Now(); time.Since(start) < maxDuration; {
+		batch, sender := socket.receiveDatagram()
+		if !sender.IsValid() {
 			return
 		}
-		if err != nil || b.batches[sender.Addr()] == nil {
+		if b.batches[sender] == nil {
 			continue
 		}
-		for frame := range splitBatch(buffer[:size]) {
-			if source, destination := parseFrameAddresses(frame); source == sender.Addr() && destination == b.address {
-				unix.Write(b.device, frame)
+		for frame := range splitBatch(batch) {
+			if source, destination := parseFrameAddresses(frame); source == sender && destination == b.address {
+				transferFrame(unix.SYS_WRITE, b.device, frame)
 			}
 		}
 	}
@@ -200,10 +214,10 @@ func (b *batcher) runReceiver(socket *net.UDPConn) {
 func (b *batcher) Close() error {
 	var errs []error
 	b.stop()
-	for _, socket := range b.sockets {
-		errs = append(errs, socket.Close())
-	}
 	b.group.Wait()
+	for _, socket := range b.sockets {
+		errs = append(errs, socket.close())
+	}
 	if b.device < 0 {
 		return errors.Join(errs...)
 	}

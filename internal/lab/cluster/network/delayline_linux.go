@@ -93,14 +93,10 @@ func (l *DelayLine) createDevice(queueCount int) (err error) {
 	if l.device, err = netlink.LinkByName(delayDeviceName); err != nil {
 		return err
 	}
-	noQueue := &netlink.GenericQdisc{
-		QdiscAttrs: netlink.QdiscAttrs{LinkIndex: l.device.Attrs().Index, Parent: netlink.HANDLE_ROOT},
-		QdiscType:  "noqueue",
-	}
 	return errors.Join(
 		netlink.LinkSetMTU(l.device, MTU),
 		netlink.LinkSetTxQLen(l.device, delayDeviceLength),
-		netlink.QdiscReplace(noQueue),
+		removeQueue(l.device),
 		// A client's packet returns from the device with a local source address.
 		writeSysctls(sysctl{"ipv4/conf/" + delayDeviceName + "/accept_local", "1"}),
 		// The kernel forwards no packet that early demultiplexing has matched with a client's socket.

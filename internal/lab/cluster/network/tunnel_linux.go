@@ -3,6 +3,7 @@ package network
 import (
 	"unsafe"
 
+	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 )
 
@@ -25,6 +26,14 @@ func openTunnel(name string, extraFlags uint16) (descriptor int, err error) {
 		return -1, err
 	}
 	return descriptor, nil
+}
+
+// removeQueue removes the queueing discipline in front of a TUN device, which has a queue of its own.
+func removeQueue(device netlink.Link) error {
+	return netlink.QdiscReplace(&netlink.GenericQdisc{
+		QdiscAttrs: netlink.QdiscAttrs{LinkIndex: device.Attrs().Index, Parent: netlink.HANDLE_ROOT},
+		QdiscType:  "noqueue",
+	})
 }
 
 // transferFrame makes the call unix.SYS_READ or unix.SYS_WRITE on a queue, without telling Go's scheduler.

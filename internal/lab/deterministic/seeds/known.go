@@ -2,6 +2,7 @@ package seeds
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -26,6 +27,8 @@ type signature struct {
 	isLongTailOnly bool
 	// isLocal excludes viewers that were never at the fault's target.
 	isLocal bool
+	// isFirstOfEpochOnly excludes all but HLS players that missed only the first segment of one epoch.
+	isFirstOfEpochOnly bool
 }
 
 // signatures are open bugs of the README's known issues. Delete one with its entry there.
@@ -55,7 +58,15 @@ var signatures = []signature{
 			return HasHLS(s.Seed) && isDeepThrottle && fault.Target.Tier == scenario.TierEdge
 		},
 	},
+	{
+		name: "an encoder rejoins within the second of a segment that is half listed", isFirstOfEpochOnly: true,
+		isTrigger: func(s *scenario.Scenario, _ deterministic.SharedLoads, fault *scenario.Fault) bool {
+			return s.Viewers.Players.HLSLowLatency > 0 && fault.Action == scenario.ActionDrain
+		},
+	},
 }
+
+var firstOfEpochPattern = regexp.MustCompile(`^missed 1 segments \(and 0 allowed\) from \d+:0 `)
 
 func isPartitionOf(fault *scenario.Fault, tier scenario.Tier) bool {
 	return fault.Action == scenario.ActionPartition && fault.Target.Tier == tier
@@ -88,6 +99,10 @@ func (k *signature) explainsMiss(
 	s *scenario.Scenario, loads deterministic.SharedLoads, marks []verify.FaultMark, miss verify.Example,
 ) bool {
 	if k.isLongTailOnly && s.FindChannel(miss.Stream) >= 0 {
+		return false
+	}
+	isFirstOfEpoch := miss.Player.IsHLS() && firstOfEpochPattern.MatchString(miss.Detail)
+	if k.isFirstOfEpochOnly && !isFirstOfEpoch {
 		return false
 	}
 	return slices.ContainsFunc(marks, func(mark verify.FaultMark) bool {

@@ -79,6 +79,32 @@ func TestSlowRelayExplainsOnlyItsOwnViewersMisses(t *testing.T) {
 	}
 }
 
+func TestRejoinExplainsOnlyTheFirstSegmentOfAnEpoch(t *testing.T) {
+	s := &scenario.Scenario{Faults: []scenario.Fault{{Action: scenario.ActionDrain}}}
+	s.Viewers.Players.HLSLowLatency = 0.04
+	for _, c := range []struct {
+		player     scenario.Player
+		detail     string
+		isExpected bool
+	}{
+		{scenario.PlayerHLSLowLatency, "missed 1 segments (and 0 allowed) from 257:0 (captured at 48.000)", true},
+		{scenario.PlayerHLSLowLatency, "missed 1 segments (and 0 allowed) from 257:1 (captured at 48.000)", false},
+		{scenario.PlayerHLSLowLatency, "missed 2 segments (and 0 allowed) from 257:0 (captured at 48.000)", false},
+		{scenario.PlayerParts, "missed 1 segments (and 0 allowed) from 257:0 (captured at 48.000)", false},
+	} {
+		miss := verify.Example{AtS: 52, LastAtS: 52, Detail: c.detail, Player: c.player}
+		verdict := &verify.Report{
+			Violations: map[verify.Violation]int64{verify.MissedSegment: 2},
+			Examples:   map[verify.Violation][]verify.Example{verify.MissedSegment: {miss}},
+			Faults:     []verify.FaultMark{{StartS: 50, EndS: 55}},
+		}
+		names := findKnownIssues(s, deterministic.SharedLoads{}, verdict, []string{"missed_segment: 2"})
+		if (names != "") != c.isExpected {
+			t.Errorf("%+v has the known issues %q", c, names)
+		}
+	}
+}
+
 func TestFrequentExpectedFailuresFailASeries(t *testing.T) {
 	progress := &seriesProgress{Series: Series{Count: 200}, output: io.Discard}
 	for seed := range int64(6) {

@@ -3,6 +3,7 @@
 package seeds
 
 import (
+	"bufio"
 	"cmp"
 	"encoding/json"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"syscall"
 	"testing"
 )
 
@@ -130,14 +132,28 @@ func TestSeedsDetectMutations(t *testing.T) {
 	}
 }
 
-// expectFailedSeed allows several failures, since the first may be another consequence of the mutation.
+// expectFailedSeed stops at the first expected failure. It allows several others before that, since they may be other
+// consequences of the mutation.
 func expectFailedSeed(t *testing.T, m mutation, flags ...string) {
 	t.Helper()
 	arguments := append([]string{"simulate-seeds", "--seed", "0", "--max-failures", "8", "--output", ""}, flags...)
-	output, err := exec.CommandContext(t.Context(), buildMutant(t, m), arguments...).CombinedOutput()
-	failures := regexp.MustCompile(`Seed \d+ failed: .*(`+m.expectedFailure+`).*`).FindAll(output, -1)
-	if err == nil || failures == nil {
-		t.Fatalf("no seed failed with %s (error: %v):\n%s", m.expectedFailure, err, output)
+	command := exec.Command(buildMutant(t, m), arguments...)
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	command.Env = append(os.Environ(), "TMPDIR="+t.TempDir())
+	pipe, err := command.StdoutPipe()
+	if command.Stderr = command.Stdout; err != nil || command.Start() != nil {
+		t.Fatalf("could not start %v: %v", command.Args, err)
 	}
-	t.Logf("%d seeds failed, the first: %s", len(failures), failures[0])
+	defer command.Wait()
+	defer syscall.Kill(-command.Process.Pid, syscall.SIGKILL) // with its workers
+	var output strings.Builder
+	pattern, lines := regexp.MustCompile(`Seed \d+ failed: .*(`+m.expectedFailure+`)`), bufio.NewScanner(pipe)
+	for lines.Scan() {
+		if pattern.Match(lines.Bytes()) {
+			t.Log(lines.Text())
+			return
+		}
+		fmt.Fprintln(&output, lines.Text())
+	}
+	t.Fatalf("no seed failed with %s:\n%s", m.expectedFailure, &output)
 }

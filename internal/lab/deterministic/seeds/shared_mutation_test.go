@@ -27,10 +27,8 @@ const (
 
 var sharedMutations = []mutation{
 	combineEdits("budget", budgetFailure,
-		mutation{
-			path:     upstreamPath + "recovery.go",
-			original: "return !r.isLimited || r.hasBalance()", replacement: "return true",
-		}),
+		returnEarly(upstreamPath+"recovery.go", "hasBalance() bool", "true"),
+		returnEarly("internal/sitelink/share.go", "HasCapacityForCopy(copyRate float64, viewerCount int) bool", "true")),
 	combineEdits("shared_lag", budgetFailure,
 		returnEarly(upstreamPath+"recovery.go", "explainsLag(late *Source, now time.Time) bool", "false")),
 	combineEdits("viewer_moves", budgetFailure+"|session_dropped",
@@ -47,7 +45,9 @@ var sharedMutations = []mutation{
 			original: "laterDuration > b.capacity", replacement: "chunk.captureEnd-s.captureEnd > b.capacity",
 		}),
 	combineEdits("priority", reachFailure,
-		returnEarly("internal/live/flow.go", "computePopularity(audience int) int", "0")),
+		returnEarly("internal/live/flow.go", "computePopularity(audience int) int", "0"),
+		returnEarly("internal/live/flow.go", "CompareRanks(a, b Rank) int", "cmp.Compare(a.Audience, b.Audience)"),
+		mutation{path: "internal/live/sitelink.go", original: "if isSpared || ", replacement: "if isSpared && false || "}),
 	combineEdits("process_queue", reachFailure+"|overload_ends_by_itself",
 		mutation{
 			path:     "internal/live/backlog.go",

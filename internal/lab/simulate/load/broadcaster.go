@@ -37,15 +37,19 @@ func (w *worker) ownsBroadcaster(id int) bool {
 	return hosts[id%len(hosts)] == w.config.HostIndex && id/len(hosts)%w.localCount == w.localIndex
 }
 
-// startBroadcasters starts this worker's broadcasters, each at its time.
-func (w *worker) startBroadcasters(ctx context.Context) {
-	var owned []*demand.Broadcaster
+// listOwnBroadcasters returns this worker's broadcasters by their start.
+func (w *worker) listOwnBroadcasters() (owned []*demand.Broadcaster) {
 	for id := range w.plan.Broadcasters {
 		if w.ownsBroadcaster(id) {
 			owned = append(owned, &w.plan.Broadcasters[id])
 		}
 	}
 	slices.SortStableFunc(owned, func(a, b *demand.Broadcaster) int { return cmp.Compare(a.Start, b.Start) })
+	return owned
+}
+
+// startBroadcasters starts each of owned at its time.
+func (w *worker) startBroadcasters(ctx context.Context, owned []*demand.Broadcaster) {
 	for _, planned := range owned {
 		if w.waitUntil(ctx, planned.Start) {
 			w.startBroadcast(ctx, planned, planned.Start)

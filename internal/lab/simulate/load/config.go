@@ -11,6 +11,7 @@ import (
 	"math"
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/vokalo-live/vokalo/internal/lab/scenario"
 )
@@ -35,6 +36,9 @@ const (
 	// A worker is given about joinsPerBurst joins within burstWindowS, unless that
 	// takes more than maxBurstWorkers.
 	joinsPerBurst, burstWindowS, maxBurstWorkers = 400, 0.25, 16
+	// maxSharedBurstWorkers replaces maxBurstWorkers on several hosts. Those have about 8 cores, so further workers
+	// would shorten no burst, and each costs its wake-ups.
+	maxSharedBurstWorkers = 8
 )
 
 // Config describes the load of one host. Only HostIndex and OutputDirectory may
@@ -52,11 +56,20 @@ type Config struct {
 	// partition can tell them from viewers.
 	BroadcasterAddress netip.Addr
 
+	// BatchInterval is that of the packets between hosts, or 0.
+	BatchInterval time.Duration
+
 	HostIndex, HostCount int
 	// EdgeHosts holds, for each edge, the host of the viewers whose first entry it is.
 	EdgeHosts []int
 	// BroadcasterHosts lists the hosts that share the broadcasters equally.
 	BroadcasterHosts []int
+}
+
+// getPollInterval returns the period of a worker's loop. Polling more often than batches arrive would cost
+// wake-ups, and measure nothing more precisely than the network does.
+func (c Config) getPollInterval() time.Duration {
+	return min(max(c.BatchInterval, minPollInterval), maxPollInterval)
 }
 
 // fillDefaults returns c with explicit host fields.
@@ -142,6 +155,9 @@ func (c Config) countHostWorkers(host int) int {
 		}
 	}
 	burstWorkers := min(maxBurstWorkers, max(burst/joinsPerBurst, peak/viewersPerBurst))
+	if c.HostCount > 1 {
+		burstWorkers = min(burstWorkers, maxSharedBurstWorkers)
+	}
 	bitrate := s.FindPeakViewers() * viewerShare * s.GetMeanKbps() * 1000 / s.ByteDivisor
 	if s.Paths != nil {
 		bitrate *= pathCostFactor

@@ -1,21 +1,25 @@
 package load
 
 import (
-	"container/heap"
 	"context"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/lab/h2client"
 	"github.com/vokalo-live/vokalo/internal/lab/hlsplayer"
 	"github.com/vokalo-live/vokalo/internal/lab/scenario/demand"
+	"github.com/vokalo-live/vokalo/internal/platform/prefetch"
 	"github.com/vokalo-live/vokalo/internal/platform/readiness"
 )
 
 const (
-	// pollInterval batches wake-ups. A loop never blocks in the poller: on one
+	// The poll interval batches wake-ups. A loop never blocks in the poller: on one
 	// machine the relay would pay for waking it, which no remote viewer causes.
-	pollInterval = 10 * time.Millisecond
+	minPollInterval = 10 * time.Millisecond
+	maxPollInterval = 20 * time.Millisecond
 	// maxArrivalsPerPoll keeps a burst of joins from delaying reads.
 	maxArrivalsPerPoll = 64
+	// maxTimerTime does the same for a burst of timeouts.
+	maxTimerTime = 20 * time.Millisecond
 	// Closing a socket costs half as much as a join, and can wait. Beyond
 	// minClosesPerPoll it uses only the time left until the next poll.
 	minClosesPerPoll = 16
@@ -35,13 +39,16 @@ const (
 type loop struct {
 	*worker
 	poller *readiness.Set
-	ticker *ticker
+	ticker ticker
 	// arrivals lists the viewers yet to arrive, by Arrival.
 	arrivals []demand.Viewer
-	// timers holds every viewer that has arrived and not left.
-	timers timerHeap
-	// sockets is indexed by descriptor.
-	sockets []*socket
+	// viewers holds every viewer that has arrived and not left. Each has one timer.
+	viewers []*viewer
+	timers  timerWheel
+	due     dueTimers
+	// sockets and objectLists, which has what each socket's next input needs, are indexed by descriptor.
+	sockets     []*socket
+	objectLists []prefetch.List
 	// deferredCalls holds the events that arose in a call from a player, which must not be reentered.
 	deferredCalls []deferredCall
 	// These hold the sockets of viewers that have left: to be closed at once, after lingering, and after
@@ -49,6 +56,7 @@ type loop struct {
 	closing, lingering, abandoned closeQueue
 	readBuffer, plaintextBuffer   []byte
 	playlistDecoder               hlsplayer.Decoder
+	headCache                     h2client.HeadCache
 	calls                         chan func()
 	stopped                       chan struct{}
 }
@@ -83,7 +91,7 @@ func (q *closeQueue) closeFirst(deadline time.Duration, isReset bool) bool {
 	return true
 }
 
-func newLoop(w *worker, p *readiness.Set, t *ticker) *loop {
+func newLoop(w *worker, p *readiness.Set, t ticker) *loop {
 	return &loop{
 		worker: w, poller: p, ticker: t, arrivals: w.plan.Viewers,
 		readBuffer: make([]byte, readBufferSize), plaintextBuffer: make([]byte, readBufferSize+maxTLSRecordSize),
@@ -105,33 +113,21 @@ func (l *loop) call(function func()) {
 // run serves the viewers until the scenario or ctx ends.
 func (l *loop) run(ctx context.Context) {
 	defer close(l.stopped)
-	for previousPollAt := time.Duration(0); ctx.Err() == nil; {
-		// Timers run up to the instant before the poll, so that a viewer times out
-		// only after it has read whatever had arrived by then.
+	for ctx.Err() == nil {
 		pollAt := l.getNow()
 		if pollAt >= l.scenario.Duration() {
-			l.recordDelay(previousPollAt, pollAt)
+			l.recordDelay(l.due.waitingSince, pollAt)
 			if len(l.arrivals) > 0 {
 				l.recordDelay(l.arrivals[0].Arrival, pollAt)
 			}
 			return
 		}
-		events, _ := l.poller.Poll()
-		for _, event := range events {
-			if socket := l.sockets[event.Descriptor]; socket != nil {
-				socket.viewer.handleReady(socket)
-			}
-		}
-		for len(l.timers) > 0 && l.timers[0].at <= pollAt {
-			l.timers[0].viewer.handleTimer(pollAt)
-		}
-		// Input that just missed the previous poll may have waited until now.
-		l.recordDelay(previousPollAt, l.getNow())
-		previousPollAt = max(0, pollAt)
+		l.serveSockets()
+		l.runTimers(pollAt)
 
 		nextPollAt := l.findNextPoll(pollAt)
 		arrivalCount := l.startArrivals(pollAt)
-		if arrivalCount == maxArrivalsPerPoll {
+		if arrivalCount == maxArrivalsPerPoll || len(l.due.viewers) > 0 {
 			nextPollAt = pollAt
 		}
 		l.runDeferredCalls()
@@ -145,8 +141,55 @@ func (l *loop) run(ctx context.Context) {
 	}
 }
 
+// dueTimers are the timers of one poll that have yet to run.
+type dueTimers struct {
+	viewers []*viewer
+	// They are due by pollAt, the instant before that poll, so a viewer times out only after it has read whatever had
+	// arrived by then. Input and timers that just missed the poll before have waited since waitingSince.
+	pollAt, waitingSince time.Duration
+}
+
+// runTimers leaves the timers beyond maxTimerTime to the next polls. Otherwise a worker that is short of CPU would
+// open connections for so long that those of its previous poll time out unread, and would never recover.
+func (l *loop) runTimers(pollAt time.Duration) {
+	due := &l.due
+	if len(due.viewers) == 0 {
+		*due = dueTimers{viewers: l.timers.takeDue(pollAt), pollAt: pollAt, waitingSince: max(0, due.pollAt)}
+	}
+	for deadline := l.getNow() + maxTimerTime; len(due.viewers) > 0; {
+		v := due.viewers[0]
+		due.viewers, v.timerSlot = due.viewers[1:], noSlot
+		if v.handleTimer(due.pollAt); v.now > deadline {
+			break
+		}
+	}
+	l.recordDelay(due.waitingSince, l.getNow())
+	if len(due.viewers) == 0 {
+		due.waitingSince = max(0, due.pollAt)
+	}
+}
+
+// serveSockets handles every socket that is ready, and meanwhile loads the objects of the next ones.
+func (l *loop) serveSockets() {
+	events, _ := l.poller.Poll()
+	for index, event := range events {
+		if index+2 < len(events) {
+			prefetch.LoadObject(&l.sockets[events[index+2].Descriptor])
+			prefetch.LoadObject(&l.objectLists[events[index+2].Descriptor])
+		}
+		if index+1 < len(events) {
+			l.objectLists[events[index+1].Descriptor].Load()
+		}
+		if socket := l.sockets[event.Descriptor]; socket != nil {
+			socket.viewer.handleReady(socket, event.IsHungUp)
+			socket.listObjects(&l.objectLists[event.Descriptor])
+		}
+	}
+}
+
 // findNextPoll returns the first poll after instant. A host's workers take turns.
 func (l *loop) findNextPoll(instant time.Duration) time.Duration {
+	pollInterval := l.config.getPollInterval()
 	phase := pollInterval * time.Duration(l.localIndex) / time.Duration(l.localCount)
 	return instant + pollInterval - ((instant-phase)%pollInterval+pollInterval)%pollInterval
 }
@@ -154,13 +197,23 @@ func (l *loop) findNextPoll(instant time.Duration) time.Duration {
 // startArrivals starts a batch of the viewers that are due.
 func (l *loop) startArrivals(now time.Duration) (count int) {
 	for ; count < maxArrivalsPerPoll && len(l.arrivals) > 0 && l.arrivals[0].Arrival <= now; count++ {
-		arrived := &viewer{loop: l, planned: &l.arrivals[0]}
+		arrived := &viewer{loop: l, planned: &l.arrivals[0], index: len(l.viewers)}
 		l.arrivals = l.arrivals[1:]
 		l.recordDelay(arrived.planned.Arrival, l.getNow())
-		heap.Push(&l.timers, arrived)
+		l.viewers = append(l.viewers, arrived)
 		arrived.handleTimer(now)
 	}
 	return count
+}
+
+// removeViewer forgets a viewer whose timer has just been taken.
+func (l *loop) removeViewer(v *viewer) {
+	lastIndex := len(l.viewers) - 1
+	last := l.viewers[lastIndex]
+	last.index = v.index
+	l.viewers[v.index] = last
+	l.viewers[lastIndex] = nil
+	l.viewers = l.viewers[:lastIndex]
 }
 
 // Defer implements useragent.Environment.
@@ -195,35 +248,4 @@ func (l *loop) closeDeparted(arrivalCount int, deadline time.Duration) {
 			return
 		}
 	}
-}
-
-// timerHeap orders viewers by their next timer. A timer may be early, never late,
-// so that receiving a segment does not have to move it.
-type timerHeap []timer
-
-type timer struct {
-	at     time.Duration
-	viewer *viewer
-}
-
-func (h timerHeap) Len() int           { return len(h) }
-func (h timerHeap) Less(i, j int) bool { return h[i].at < h[j].at }
-
-func (h timerHeap) Swap(i, j int) {
-	h[i], h[j] = h[j], h[i]
-	h[i].viewer.timerIndex, h[j].viewer.timerIndex = i, j
-}
-
-func (h *timerHeap) Push(element any) {
-	added := element.(*viewer)
-	added.timerIndex = len(*h)
-	*h = append(*h, timer{viewer: added})
-}
-
-func (h *timerHeap) Pop() any {
-	last := &(*h)[len(*h)-1]
-	removed := last.viewer
-	*last, removed.timerIndex = timer{}, -1
-	*h = (*h)[:len(*h)-1]
-	return removed
 }

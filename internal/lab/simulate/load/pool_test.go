@@ -212,8 +212,8 @@ func TestHostsShareEveryClientOnce(t *testing.T) {
 			}
 		}
 	}
-	// The hosts have 11, 0, 16 (maxBurstWorkers) and 1 workers.
-	const workerCount = 28
+	// The hosts have 8, 0, 8 (maxSharedBurstWorkers) and 1 workers.
+	const workerCount = 17
 	expectedIndexes := make([]int, workerCount)
 	for index := range expectedIndexes {
 		expectedIndexes[index] = index

@@ -1,7 +1,6 @@
 package load
 
 import (
-	"cmp"
 	"fmt"
 	"io"
 	"net/netip"
@@ -13,6 +12,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/lab/cluster/network"
 	"github.com/vokalo-live/vokalo/internal/lab/useragent"
+	"github.com/vokalo-live/vokalo/internal/platform/prefetch"
 	"github.com/vokalo-live/vokalo/internal/platform/rawio"
 	"github.com/vokalo-live/vokalo/internal/platform/readiness"
 )
@@ -29,6 +29,8 @@ type socket struct {
 	interest readiness.Interest
 	// isHeld is true during a handoff.
 	isHeld, isDropping, isConnected, isClosed bool
+	// isCorked holds output back until the end of the read being handled.
+	isCorked bool
 }
 
 func isTLS(relayURL string) bool { return strings.HasPrefix(relayURL, "https://") }
@@ -73,6 +75,7 @@ func (s *socket) connect() error {
 	s.descriptor = descriptor
 	for descriptor >= len(loop.sockets) {
 		loop.sockets = append(loop.sockets, nil)
+		loop.objectLists = append(loop.objectLists, prefetch.List{})
 	}
 	loop.sockets[descriptor] = s
 	if rate := v.link.rate; rate > 0 {
@@ -108,6 +111,10 @@ func (s *socket) connect() error {
 // Close implements useragent.Socket.
 func (s *socket) Close(mode useragent.CloseMode) {
 	v, loop := s.viewer, s.viewer.loop
+	if s.isCorked {
+		s.isCorked = false
+		s.flush() // a failure no longer matters
+	}
 	if mode == useragent.CloseAfterLinger {
 		s.isHeld = true
 		s.updateInterest()
@@ -172,7 +179,10 @@ func (s *socket) Write(plaintext []byte) (int, error) {
 	default:
 		_, err = s.tls.session.Write(plaintext)
 	}
-	s.deferFailure(cmp.Or(err, s.flush()))
+	if err == nil && !s.isCorked {
+		err = s.flush()
+	}
+	s.deferFailure(err)
 	return len(plaintext), nil
 }
 
@@ -195,12 +205,22 @@ func (s *socket) flush() error {
 }
 
 func (s *socket) updateInterest() {
-	next := readiness.Read
+	next := readiness.Read | readiness.OnChange
 	if s.isHeld || s.isDropping || s.viewer.isSuspended {
 		next = 0
 	} else if s.unsent != nil {
-		next = readiness.Write
+		next = readiness.Write | readiness.OnChange
 	}
+	s.setInterest(next)
+}
+
+// repeatEvent has the poller report the socket again if it is still ready.
+func (s *socket) repeatEvent() {
+	s.setInterest(0)
+	s.updateInterest()
+}
+
+func (s *socket) setInterest(next readiness.Interest) {
 	if s.descriptor >= 0 && next != s.interest {
 		s.viewer.loop.recordError(s.viewer.loop.poller.SetInterest(s.descriptor, s.interest, next))
 		s.interest = next
@@ -216,16 +236,32 @@ func (s *socket) setDropping(isDropping bool) {
 	}
 }
 
-// handleReady makes one read or write. The poller reports any remainder again.
-func (s *socket) handleReady(now time.Duration) {
+// listObjects replaces list with the objects that the socket's next input needs.
+func (s *socket) listObjects(list *prefetch.List) {
+	list.Reset()
+	prefetch.AddObject(list, s)
+	prefetch.AddObject(list, s.viewer)
+	prefetch.AddObject(list, s.viewer.recording.Record)
+	if s.tls != nil {
+		prefetch.AddObject(list, s.tls)
+		prefetch.AddObject(list, s.tls.session)
+	}
+	s.connection.ListObjects(list)
+}
+
+// handleReady makes one read or write, and has the poller report any remainder again.
+func (s *socket) handleReady(now time.Duration, isHungUp bool) {
 	var err error
 	switch {
 	case s.isHeld:
 		s.updateInterest()
-	case s.interest == readiness.Write:
+	case s.interest&readiness.Write != 0:
 		err = s.flush()
-	case s.interest == readiness.Read:
+	case s.interest&readiness.Read != 0:
 		err = s.receive(now)
+	}
+	if err == nil && isHungUp {
+		s.repeatEvent()
 	}
 	if err != nil {
 		s.handleFailure(now, err)
@@ -263,13 +299,18 @@ func (s *socket) receive(now time.Duration) error {
 		data, err = s.decrypt(now, data)
 	}
 	if err == nil || len(data) > 0 {
+		// The requests that one read causes share a packet, unless a path may lose it. A relay reads them together.
+		s.isCorked = v.loop.scenario.Paths == nil
 		s.connection.HandleInput(now, data)
+		s.isCorked = false
 	}
 	if err == nil && s.unsent != nil && !s.isClosed {
-		err = s.flush() // the answer to a KeyUpdate
+		err = s.flush() // those requests, or the answer to a KeyUpdate
 	}
 	if isLimited && count == len(buffer) && v.player != nil {
 		v.suspend(now + linkInterval)
+	} else if count == len(buffer) {
+		s.repeatEvent()
 	}
 	return err
 }

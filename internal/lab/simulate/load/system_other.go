@@ -4,20 +4,12 @@ package load
 
 import (
 	"net/netip"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// ticker only sleeps; on Linux it also batches the process's wake-ups.
-type ticker struct{}
-
-func newTicker() (*ticker, error) { return &ticker{}, nil }
-
-func (*ticker) waitUntil(instant time.Time) error {
-	time.Sleep(time.Until(instant))
-	return nil
-}
+// newBatchingTicker batches the process's wake-ups only on Linux.
+func newBatchingTicker() (ticker, error) { return newIdleTicker(), nil }
 
 func openSocket(family int) (int, error) {
 	descriptor, err := unix.Socket(family, unix.SOCK_STREAM, 0)

@@ -12,26 +12,26 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// ticker makes a process with one Go processor wake once per poll, whatever its
+// batchingTicker makes a process with one Go processor wake once per poll, whatever its
 // broadcasters' goroutines wait for. Waking for each of their timers and packets
 // cost more than their work: see journal/load-generator.md.
-type ticker struct {
+type batchingTicker struct {
 	// event is an eventfd in Go's network poller.
 	event syscall.RawConn
 }
 
-func newTicker() (*ticker, error) {
+func newBatchingTicker() (ticker, error) {
 	descriptor, err := unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
 	if err != nil {
 		return nil, err
 	}
 	event, err := os.NewFile(uintptr(descriptor), "ticker").SyscallConn()
-	return &ticker{event}, err
+	return &batchingTicker{event}, err
 }
 
 // waitUntil suspends the whole process until instant, or until a signal. It then
 // lets the goroutines run whose timers and sockets have become ready.
-func (t *ticker) waitUntil(instant time.Time) error {
+func (t *batchingTicker) waitUntil(instant time.Time) error {
 	runtime.Gosched()
 	if delay := time.Until(instant); delay > 0 {
 		// A raw call keeps the processor, so no other thread starts to poll.

@@ -1,7 +1,6 @@
 package load
 
 import (
-	"container/heap"
 	"crypto/tls"
 	"time"
 
@@ -28,8 +27,10 @@ const (
 type viewer struct {
 	loop    *loop
 	planned *demand.Viewer
-	// timerIndex is the position in loop.timers, or -1 after the departure.
-	timerIndex int
+	// index is the position in loop.viewers.
+	index int
+	// timerSlot is the number of its slot in loop.timers, or noSlot.
+	timerSlot int64
 	// startAt is the start of the next session, while player is nil.
 	startAt time.Duration
 	faults  activeFaults
@@ -52,11 +53,11 @@ type viewer struct {
 }
 
 // handleReady serves one of the viewer's sockets.
-func (v *viewer) handleReady(ready *socket) {
+func (v *viewer) handleReady(ready *socket, isHungUp bool) {
 	// Whatever arrives after the departure is not for this viewer.
 	if now := v.loop.getNow(); now < v.departure {
 		v.now = now
-		ready.handleReady(now)
+		ready.handleReady(now, isHungUp)
 		v.finishEvent(now)
 	}
 }
@@ -73,7 +74,7 @@ func (v *viewer) handleTimer(pollAt time.Duration) {
 		v.startAt = v.departure
 	}
 	if v.player == nil && v.planned.Departure <= now {
-		heap.Remove(&v.loop.timers, v.timerIndex)
+		v.loop.removeViewer(v)
 		return
 	}
 	if v.player == nil && v.startAt <= pollAt {
@@ -81,7 +82,7 @@ func (v *viewer) handleTimer(pollAt time.Duration) {
 	} else if v.player != nil {
 		v.advanceSession(pollAt, now)
 	}
-	v.setTimer(max(v.getDeadline(), pollAt+1))
+	v.loop.timers.setTimer(v, v.getDeadline())
 }
 
 func (v *viewer) advanceSession(pollAt, now time.Duration) {
@@ -109,14 +110,7 @@ func (v *viewer) finishEvent(now time.Duration) {
 		v.endSession(now, false)
 		v.startAt = now + rejoinDelay
 	}
-	if deadline := v.getDeadline(); deadline < v.loop.timers[v.timerIndex].at {
-		v.setTimer(deadline)
-	}
-}
-
-func (v *viewer) setTimer(at time.Duration) {
-	v.loop.timers[v.timerIndex].at = at
-	heap.Fix(&v.loop.timers, v.timerIndex)
+	v.loop.timers.setTimer(v, v.getDeadline())
 }
 
 func (v *viewer) getDeadline() time.Duration {
@@ -172,6 +166,7 @@ func (v *viewer) startSession(now time.Duration) {
 		config.RetryInterval = scenario.Seconds(w.scenario.Viewers.IgnoreHint.RetryS)
 	}
 	v.agent = &useragent.Agent{Environment: v, UsesTLS: v.tlsConfig != nil, OffersHTTP2: w.scenario.UsesHTTP2()}
+	v.agent.HeadCache = &v.loop.headCache
 	v.agent.Adaptation = v.recording.NewAdaptation(session)
 	if session.Player.IsHLS() {
 		hlsConfig, err := recording.NewHLSConfig(config, session.Player, &v.loop.playlistDecoder)

@@ -21,9 +21,6 @@ import (
 	"github.com/vokalo-live/vokalo/internal/platform/readiness"
 )
 
-// minRecordedDelay keeps the ordinary polling delay off the recorder's lock.
-const minRecordedDelay = 2 * pollInterval
-
 // worker runs one process's share of the clients.
 type worker struct {
 	config   Config
@@ -100,7 +97,7 @@ func newWorker(setup setup, output io.Writer) (*worker, error) {
 	w.plan = demand.NewHostPlan(w.scenario, w.localIndex, w.localCount, func(edge int) bool { return config.EdgeHosts[edge] == config.HostIndex })
 	w.plannedAudiences = samplePlannedAudiences(w.scenario)
 	poller, pollerErr := readiness.NewSet(maxEventCount)
-	ticker, tickerErr := newTicker()
+	ticker, tickerErr := newTicker(len(w.listOwnBroadcasters()) > 0)
 	if err := errors.Join(pollerErr, tickerErr); err != nil {
 		return nil, fmt.Errorf("create the event loop: %w", err)
 	}
@@ -157,9 +154,11 @@ func (w *worker) sendReply(message reply) {
 
 func (w *worker) runClients(ctx context.Context) {
 	w.group.Go(func() { w.viewerLoop.run(ctx) })
-	w.group.Go(func() { w.startBroadcasters(ctx) })
 	w.group.Go(func() { w.runFaults(ctx) })
-	w.group.Go(func() { w.reportOnAir(ctx) })
+	if owned := w.listOwnBroadcasters(); len(owned) > 0 {
+		w.group.Go(func() { w.startBroadcasters(ctx, owned) })
+		w.group.Go(func() { w.reportOnAir(ctx) })
+	}
 	w.group.Wait()
 }
 
@@ -207,12 +206,11 @@ func (w *worker) getStatus(channel string) *Status {
 }
 
 // visitViewers calls visit, on the loop's goroutine, for each viewer with a session.
-// visit must not change the viewer's timer.
 func (w *worker) visitViewers(visit func(*viewer)) {
 	w.viewerLoop.call(func() {
-		for _, entry := range w.viewerLoop.timers {
-			if entry.viewer.player != nil {
-				visit(entry.viewer)
+		for _, v := range w.viewerLoop.viewers {
+			if v.player != nil {
+				visit(v)
 			}
 		}
 	})
@@ -238,7 +236,8 @@ func (w *worker) waitUntil(ctx context.Context, instant time.Duration) bool {
 // recordDelay records that work which was due at one instant was done at another.
 // Nothing is judged after the scenario's end, so that part does not count.
 func (w *worker) recordDelay(due, done time.Duration) {
-	if done = min(done, w.scenario.Duration()); done-due >= minRecordedDelay {
+	minDelay := 2 * w.config.getPollInterval() // keeps the ordinary polling delay off the recorder's lock
+	if done = min(done, w.scenario.Duration()); done-due >= minDelay {
 		w.recorder.RecordStall(due, done-due)
 	}
 }

@@ -81,13 +81,14 @@ type Gateway struct {
 	environment Environment
 	metrics     metrics
 
-	directoryFailedAt atomic.Pointer[time.Time]
-	originQueue       queueEstimate
-	waiting           waitingStreams
-	takeovers         takeoverLog
-	recentEnds        recentEndLog
-	reportedEpochs    atomic.Pointer[map[string]uint32] // listCueEpochs of the latest AddIngests
-	input             inputState
+	directoryFailedAt  atomic.Pointer[time.Time]
+	directoryGrantedAt atomic.Pointer[time.Time]
+	originQueue        queueEstimate
+	waiting            waitingStreams
+	takeovers          takeoverLog
+	recentEnds         recentEndLog
+	reportedEpochs     atomic.Pointer[map[string]uint32] // listCueEpochs of the latest AddIngests
+	input              inputState
 
 	mutex         sync.Mutex
 	random        *rand.Rand

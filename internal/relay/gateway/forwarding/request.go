@@ -190,12 +190,16 @@ func (e *Exchange) finishGrant(now time.Time, answer *directoryAnswer) *Response
 		return e.refuse(reasonCredentials, &wire.Refusal{Code: wire.CodeUnauthorized, Message: topology.ErrRevoked.Error()})
 	case err != nil && e.isTokenUnchecked: // the directory may be waiting for the origins' reports of this stream alone
 		return e.refuseAsUnavailable(errNoDirectory)
+	case err != nil && isRecent(now, g.directoryGrantedAt.Load(), grantTimeout):
+		// The directory is only busy, and the newest request is served first.
+		return e.refuseAsUnavailable(errNoDirectory)
 	case err != nil:
 		if !isRecent(now, g.directoryFailedAt.Swap(&now), directoryFailureCacheTime) {
 			g.options.Logger.Warn("no grant from the directory", "stream", e.request.Stream, "error", err)
 		}
 		return e.refuseAsUnavailable(errNoDirectory)
 	}
+	g.directoryGrantedAt.Store(&now)
 	return &Response{Grant: &wire.IngestGrant{Epoch: grant.Epoch, LastEpoch: grant.GetLastEpoch(), Grant: answer.grant}}
 }
 

@@ -1,0 +1,13 @@
+# Repair does not finish on an origin that is short of CPU
+
+**Found by** a run of a reduced `full-scale.yaml`: four origins with 2,000 sellers each, and the directory, on a host limited to 3.4 cores.
+
+**How it showed.** Before any kill, all four origins were out of sync, and their CPU rose from 0.85 to 2.4 cores in all. A hall that was then down for 15 s caught up only 66 s after the load had ended. The ack p99 was 231 s. Nothing acknowledged is known to have been lost.
+
+**What the logs show.** Repair sessions ended 6 times with "write queue is full", and 8 times because the peer's change log of 65,536 keys had overflowed. Each new session compares the whole inventory again.
+
+**Suspected cause, not traced.** Once live ingest is over a second late, repair fetches segments that are about to arrive. The live copy is then a repeat, which costs a lookup and a read. At its least rate, repair copies about 64 small records a second.
+
+**Not tried.** Pausing repair while the write queue is half full, and retrying a refused record within the session.
+
+**Tests.** None.

@@ -1,0 +1,60 @@
+# Starved hosts
+
+**Problem.** In [the full-size runs](full-size-runs.md), nearly all misses were at edges whose host lost 40 to 60% of its CPU. Such a host stayed saturated for as long as that lasted, its edges
+could neither deliver nor hand off, and its load workers stalled, which voided the run.
+
+## Reproduction
+
+`bench/hosts/emulate.sh` runs `scenarios/starved-host.yaml` on hosts that are network namespaces, with packet batching, and takes two of one host's three cores for 16 s. That host has 17,000 viewers and their
+four edges, which need 0.8 to 1.1 cores. The machine had other work, so equal runs differed by a factor of two in misses. Each figure is one run.
+
+## The laboratory starved the edges
+
+Edges ran at nice 15 and the clients on the same host at 0, which is 28 times the weight. In the second in which a host filled, its edges fell from 0.57 to 0.04 cores. Their viewers timed out and reconnected, and
+the reconnects took whatever CPU there was. That state outlasted its cause: in one run it held for 60 s on cores that had lost nothing. Remote clients cannot do this to a relay.
+
+| Nice of the batcher, the clients and the edges | Segments not on time, of about a million | After the CPU returned |
+| --- | --- | --- |
+| 0, 0, 15, as before | 307,974; 310,778 | Still collapsed |
+| 0, 8, 14 | 176,713; 194,900 | |
+| **0, 10, 10** | 26,638; 60,330 | On time within 2 s |
+| 0, 0, 0, with a fifth less load | 228,675, where 0, 0, 15 had 4,564 and 0, 5, 5 had none | Still collapsed |
+
+Wrong guess: that equal priority for everything is enough. One early pair of runs said so, with 270 misses against 20,503, but the machine's load had changed between them. The batcher is the host's network card:
+with an equal share it got 0.08 cores, and the host lost its links and the directory.
+
+No variant kept the load workers from stalling once the host was short. Moving a viewer costs its worker and the batcher as much as several seconds of watching, on the host that has no CPU. So a run stays valid only while few hosts
+reach that point, and what counts is how much of a host the laboratory needs.
+
+## A relay that was on time shed its viewers
+
+On a full host, a relay took its present use for its whole supply. It then exceeded the limit of 88% by definition, shed a fifth, used less, and shed again. Two edges began that with write lags of 0.3 and 0.6 s; the handoffs
+saturated the host, and all four were empty 6 s later. The supply is now at least the use divided by 0.85, which stops newcomers and moves nobody. A relay that is late, or gets 14% less than it needs, sheds as before.
+The emulation could not measure the gain. Near the limit, the machine's other work decided each run: of two pairs, the old and the new rule each passed one.
+
+## A backlog passed for a shortage
+
+In the fourth run's rehearsal, the site delivered segments late and in bursts. Eleven relays, most of them on hosts with 20 to 45% of steal time, then shed viewers for a fallen CPU supply, with write lags of 1.3 to 2.8 s, while
+their hosts had cores idle and the edges used more CPU than usual. A relay that sends its reserved rate is catching up, whatever its lag, so that is now no shortage. This delays no real verdict: a lag of 1.25 s
+on a full link takes a quarter of a second without sending, a third of the window. The rule has a unit test; the sent rates of that run were not recorded.
+
+## Neighbours
+
+A relay that has just shed viewers has the most free capacity, so it drew the handoffs of the others on its host. `relay.rack` now defaults to the advertised host, and a handoff for overload tries that rack last.
+The default also keeps a viewer's first fallback, and a group's second parent, off that host. Its gain was not measured alone.
+
+## A load worker that could not recover
+
+In [the fourth full-size run](full-size-runs.md#fourth-run-on-d791e8d8) two hosts stayed in a storm of reconnects for over 100 s. A worker ran every due timeout before it polled again. Once that took longer than an attempt's timeout,
+each new connection timed out unread and was opened again. A worker now polls after 20 ms of timers. The timers that wait count as a stall, so nothing more is excused for the same delay.
+
+On real hosts, one with 24,000 viewers had one core for 10 s and then three. The old build recovered in one run, and in the other never did and lost a worker. The new one recovered in both, once with two relapses.
+
+## The edges did not become slower
+
+They took 155 cores in the third full-size run and 95 in the second. The two builds, side by side on the same cores with three full edges, took 0.42, 0.43 and 0.44 cores against 0.42 three times.
+The third run's edges also had a queue of 450,000 viewers and 30,000 retrying sellers for two minutes, and 79 changes of the leader. Without those, the fourth run's took 88.
+
+## Not done
+
+`Source.isSteady` is already the health score of a link, and `route.isAvoided` is one stream's backoff after a refusal; [health-scores.md](health-scores.md#what-the-score-replaces) says why both stay.
