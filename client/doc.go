@@ -2,7 +2,7 @@
 // Publisher and the Viewer follow redirects and handoffs, wait in the queue, and
 // resume at another relay when theirs fails.
 //
-// The protocols are in docs/ingest-protocol.md and docs/viewer-protocol.md.
+// The protocols are in docs/reference/ingest-protocol.md and docs/reference/viewer-protocol.md.
 package client
 
 import (

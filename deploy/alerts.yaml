@@ -1,5 +1,5 @@
 # Example Prometheus rules. They assume that every node's monitor_listen is scraped in the job "vokalo", at least once a minute.
-# The annotation runbook is a heading of docs/runbook.md.
+# The annotation runbook is a heading of docs/guides/runbook.md.
 groups:
   - name: vokalo
     rules:

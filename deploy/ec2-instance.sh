@@ -1,5 +1,5 @@
 #!/bin/sh
-# Runs on an EC2 instance that provider-ec2.sh has launched. docs/deployment.md says where.
+# Runs on an EC2 instance that provider-ec2.sh has launched. docs/guides/deployment.md says where.
 #
 #   ec2-instance.sh identity                    prints VOKALO_ID and VOKALO_LAUNCH_TOKEN, for relay.env
 #   ec2-instance.sh on-reclaim COMMAND...       runs COMMAND when EC2 announces that it reclaims this spot instance

@@ -74,7 +74,7 @@ relay:
   #whip_hosts: [203.0.113.7]
   # How long viewers wait for a stock encoder that has stopped cleanly, before its broadcast ends. Up to 25s. Default: 10s.
   #stop_window: 10s
-  # Adds lower renditions to hot and announced streams that have one, and makes thumbnails; see docs/transcoding.md. Default: off.
+  # Adds lower renditions to hot and announced streams that have one, and makes thumbnails; see docs/guides/transcoding.md. Default: off.
   #ffmpeg: /usr/bin/ffmpeg
   # The most cores for all transcoding and thumbnails. Default: half of the relay's.
   #transcode_cores: 4
@@ -82,7 +82,7 @@ relay:
   #require_playback_token: true
   # Requests per second from one address. Default: 20000.
   #max_request_rate: 20000
-  # What a CDN must send in the header Vokalo-CDN-Secret; see docs/cdn.md. Default: a pull needs only its URL.
+  # What a CDN must send in the header Vokalo-CDN-Secret; see docs/guides/cdn.md. Default: a pull needs only its URL.
   #cdn_secret: replace-with-a-random-string
 
 origin:
@@ -92,7 +92,7 @@ origin:
   shard: 0
   # Delete older segments. Use one value in both halls. Default: delete nothing.
   #retention: 30d
-  # Move recordings to S3-compatible storage; see docs/archive.md. Use the same values in both halls. Default: off.
+  # Move recordings to S3-compatible storage; see docs/guides/archive.md. Use the same values in both halls. Default: off.
   #archive:
   #  bucket: vokalo-recordings
   #  endpoint: https://s3.eu-west-1.amazonaws.com
@@ -119,13 +119,13 @@ directory:
     #second_key_file: /etc/vokalo/tls/rsa-privkey.pem
   # How long a show stays open for a broadcaster that lost its connection. From 30s to 1h. Default: 30s.
   #show_window: 30s
-  # Autoscaling; see docs/scaling.md. Default: off.
+  # Autoscaling; see docs/guides/scaling.md. Default: off.
   #cloud:
     #quota: 40
     #node_mbps: 5000
     #command: [/etc/vokalo/provider-ec2.sh, production, vokalo-relay]
     #batch_size: 40
-  # Receivers of stream events; see docs/operations.md. A secret has at least 16 bytes.
+  # Receivers of stream events; see docs/guides/operations.md. A secret has at least 16 bytes.
   #webhooks:
     #- url: https://shop.example.com/hooks/vokalo
     #  secret: replace-with-a-random-secret

@@ -1,6 +1,6 @@
 # The archive in object storage
 
-**Problem.** At the target each hall writes 75 TB an hour, and nothing moved it. [Archive](../docs/archive.md) describes the result.
+**Problem.** At the target each hall writes 75 TB an hour, and nothing moved it. [Archive](../docs/guides/archive.md) describes the result.
 
 ## Where a hall remembers what it has freed
 

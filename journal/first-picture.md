@@ -43,7 +43,7 @@ Single runs of small scenarios with only the named viewers, each against the com
 | --- | --- | --- | --- |
 | The first part ends its TLS record, so that it can be decrypted without the next one | Poor path, native, median | 839 ms | 804 ms |
 | The acknowledgement of HTTP/2 settings waits up to 20 ms for the response, and leaves it the packet | The same | 804 ms | 718 ms |
-| [The inline start](../docs/hls.md#inline-start): the join's response has the playlists and the first media | Poor path, Low-Latency HLS | 1,465 ms | 720 ms |
+| [The inline start](../docs/reference/hls.md#inline-start): the join's response has the playlists and the first media | Poor path, Low-Latency HLS | 1,465 ms | 720 ms |
 | | Poor path, steered HLS | 1,407 ms | 1,051 ms |
 | | LTE, Low-Latency HLS | 510 ms | 380 ms |
 | The browser player seeks to the first part at once. hls.js had waited for its whole segment | Chromium at 180 ms, Low-Latency HLS | 1.54 s | 1.0 s |

@@ -1,7 +1,7 @@
 # Scenario results of the first release
 
 Each row is one run of commit `7840019` on default settings, on a seed not used before with that file, and every such run is listed. The machines
-were virtual, with 8 or 32 AMD EPYC cores. A pass means no violation, and every limit of the file met. [Scenarios](../docs/scenarios.md) defines the
+were virtual, with 8 or 32 AMD EPYC cores. A pass means no violation, and every limit of the file met. [Scenarios](../docs/reference/scenarios.md) defines the
 figures, [scale](first-release-scale.md) has the runs on many machines, and [the journal](scenario-runs.md) those on other seeds and earlier commits.
 
 | Scenario | Seed | Cores | Verdict | Goodput | Reach | Wait p99, s | Delivery p99, s | Ack p99, s | Cloud node-s | Peak viewers |

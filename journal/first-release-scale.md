@@ -35,7 +35,7 @@ factor of 2, and they lose CPU time to other tenants. Each column is one run, on
 
 A viewer ran on the host of its first entry edge. Its packets crossed the tunnel only when it was redirected, handed off or served by
 a relay elsewhere; cloud relays alone served 18% of the viewer-seconds at full scale. Broadcasters, central relays, origins and edges
-were on different hosts. Every node's link was shaped, and packets between hosts were [batched](../docs/simulation.md#several-hosts).
+were on different hosts. Every node's link was shaped, and packets between hosts were [batched](../docs/guides/simulation.md#several-hosts).
 
 ```sh
 vokalo simulate scenarios/full-scale.yaml --output DIR --keys keys --start-time TIME --batch-interval 20ms \

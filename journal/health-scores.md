@@ -8,7 +8,7 @@ So a stalled relay lost its viewers, looked empty, was refilled from the queue, 
 
 ## The design
 
-One score for each relay, as in Envoy's outlier detection: a level that rises with each fault, a penalty that doubles with the level, and a slow start. [`docs/health.md`](../docs/health.md) has the rules.
+One score for each relay, as in Envoy's outlier detection: a level that rises with each fault, a penalty that doubles with the level, and a slow start. [`docs/internals/health.md`](../docs/internals/health.md) has the rules.
 
 | Choice | Why | What was not taken |
 | --- | --- | --- |

@@ -27,7 +27,7 @@ and 9.0. They were not repeated.
 The price is a frozen relay: hls.js stalls for about 9 s. ffmpeg follows none of these, so it is admitted only at an
 owned relay, and a drain waits for it. Pathway clones list a URL for each variant, because `HOST` cannot change the port.
 
-With the recipe of `docs/hls.md`, `TestHLSThroughFaults` measured no stall and at most 2.64 s from capture through a drain,
+With the recipe of `docs/reference/hls.md`, `TestHLSThroughFaults` measured no stall and at most 2.64 s from capture through a drain,
 a killed edge and a lost hall. One earlier run had a stall and 3.23 s after the hall was killed. Its acknowledgements were
 already up to 0.2 s late before the kill, and the machine's load average was above 140 a few minutes earlier, but the cause
 was not established.

@@ -3,7 +3,7 @@
 **Problem.** Promises 3 and 4 held for native viewers on a link-bound edge, and broke for most others. Each fault was a kind of session, or a resource, that one
 of the overload mechanisms did not see: HLS had its own upgrades and handoff loop, a ladder change checked only the link, and a stock encoder had no cost at all.
 
-**Choice.** One entry for each session, one estimate for each resource, and one function for the free capacity. [Admission](../docs/admission.md) describes the result.
+**Choice.** One entry for each session, one estimate for each resource, and one function for the free capacity. [Admission](../docs/internals/admission.md) describes the result.
 Runs are on 8-core virtual machines whose speeds differ, one run for each figure unless it says otherwise.
 
 ## Mechanisms before and after

@@ -36,7 +36,7 @@ A later run still had 327 of 1,212, and 325 of those overtook one viewer. A paus
 retried there, 20 s later, it lost its 85 s. A relay now admits no retry that has waited through its pause. Counting only the second late admission was tried first, and let one ticket admit two viewers.
 
 **`cuts` missed a segment after the site's return.** Seven runs and 56 further cuts did not repeat it. A harsher copy, with 32 streams and 22 cuts, did: seven viewers of parts
-and two HLS players missed one segment each, all within the 7 s in which [catch-up is paid from the budget](../docs/shared-links.md#one-budget-pays-for-recovery).
+and two HLS players missed one segment each, all within the 7 s in which [catch-up is paid from the budget](../docs/internals/shared-links.md#one-budget-pays-for-recovery).
 A relay that does not pay subscribes with `FutureCursor`. It then got only the later parts of the segment in progress, and could never assemble it. The parent now sends that segment
 from its first part. A segment that was complete by then is still skipped, by design.
 

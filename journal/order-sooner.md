@@ -30,7 +30,7 @@ The curve is from the planner itself against a fluid model, in which a relay fil
 Both orders are placed as soon as three seconds of growth are known, so the wide one gains no time and only costs more.
 The old rule for cancelling defeated the spare boots: it kept 1.2 for each instance that was still missing, and so cancelled the spare ones just as only slow boots were left.
 
-`vokalo plan`, one run each, with 1.4 boots per missing instance. Its node-seconds are too high (`docs/scaling.md`), so compare them only within a scenario.
+`vokalo plan`, one run each, with 1.4 boots per missing instance. Its node-seconds are too high (`docs/guides/scaling.md`), so compare them only within a scenario.
 
 | Scenario | Scaler | Queue ends, s | 98% have their rendition, s | Goodput | Wait p99, s | Node-s |
 | --- | --- | --- | --- | --- | --- | --- |

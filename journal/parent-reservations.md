@@ -2,7 +2,7 @@
 
 **Problem.** A request for a rendition had no answer. Edges guessed a parent's free capacity from two heartbeat bits, a random hold of up to 4 s and an exemption
 for crowds. Newcomers that arrived within half a second overbooked the parents (`added-renditions-overbook-parents.py ARRIVAL=burst`), and the cached segments
-of HLS players at 60 cold edges made the parents late. [Admission](../docs/admission.md#full-parents) describes what replaced the guess.
+of HLS players at 60 cold edges made the parents late. [Admission](../docs/internals/admission.md#full-parents) describes what replaced the guess.
 
 ## Options
 

@@ -1,6 +1,6 @@
 # Resends, and a full ingress
 
-A cut of the site's link of 10 s left about 3 s of each broadcast out of its recording. [Shared links](../docs/shared-links.md#resends) has the present rule.
+A cut of the site's link of 10 s left about 3 s of each broadcast out of its recording. [Shared links](../docs/internals/shared-links.md#resends) has the present rule.
 
 ## The deadline was the fault
 

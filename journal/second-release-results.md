@@ -5,8 +5,8 @@ vokalo simulate scenarios/NAME.yaml --seed SEED --output out/NAME
 ```
 
 Each row is one run of commit `78b1e67` on default settings, and every such run is listed; `many-edges` is from `abaf72e`. The machines were virtual, with AMD EPYC cores, and lose
-CPU time to other tenants. On [several](../docs/simulation.md#several-hosts), one to seven held the directory, origins, central relays and broadcasters, and packets between them were batched for 5 or 10 ms.
-A pass means no violation, and every limit of the file met. Void means that the load generator stalled for over 250 ms. [Scenarios](../docs/scenarios.md) defines the figures.
+CPU time to other tenants. On [several](../docs/guides/simulation.md#several-hosts), one to seven held the directory, origins, central relays and broadcasters, and packets between them were batched for 5 or 10 ms.
+A pass means no violation, and every limit of the file met. Void means that the load generator stalled for over 250 ms. [Scenarios](../docs/reference/scenarios.md) defines the figures.
 
 | Scenario | Seed | Machines × cores | Verdict | Goodput | Reach | Join answer p99, s | Delivery p99, s | Ack p99, s | Peak viewers |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -47,7 +47,7 @@ Goodput has one value for each window of the file. It is measured against a refe
 
 ## Random faults
 
-Seeds 0 to 9,999 of the [deterministic simulation](../docs/deterministic-simulation.md) pass. The [audit](../test/audit/README.md)'s runs are in [its journal entry](audit.md).
+Seeds 0 to 9,999 of the [deterministic simulation](../docs/internals/deterministic-simulation.md) pass. The [audit](../test/audit/README.md)'s runs are in [its journal entry](audit.md).
 
 ## Known faults
 
@@ -55,7 +55,7 @@ Seeds 0 to 9,999 of the [deterministic simulation](../docs/deterministic-simulat
 | --- | --- |
 | `real-crowd` misses its limit of 1.5 s on the answer to a join, and `https-sale` does on slower processors | The three edges of one region each need 260 RSA-2048 handshakes a second, which take 55% of a saturated core; see [the profile](crowd-on-one-core.md) |
 | Viewers of a cloud relay that has just started can be late | 92 misses in one run of `real-crowd` on seven machines. The cause is unknown |
-| HLS players on a relay whose link slows are not always moved | 180 misses and one dropped session in one run of two; see [admission](../docs/admission.md) |
-| After some cuts of a relay's rate, capacity takes up to 34 s to return | See [admission](../docs/admission.md) |
+| HLS players on a relay whose link slows are not always moved | 180 misses and one dropped session in one run of two; see [admission](../docs/internals/admission.md) |
+| After some cuts of a relay's rate, capacity takes up to 34 s to return | See [admission](../docs/internals/admission.md) |
 | A broadcaster that reconnects with bitrates that do not fit can cost other streams' viewers on a central relay 2 or 3 segments | One audit run of five; see [the journal](audit.md) |
 | Thousands of sellers overload some layouts of 8-core machines, and admitted viewers then miss segments | `seller-surge` on three machines, above; on one, it [passes four runs of nine](ingest-cpu.md). `origin-overload` failed once on four. The cause on several machines is unknown |

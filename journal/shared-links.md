@@ -1,6 +1,6 @@
 # Shared links
 
-The first release collapsed when the site's link was cut for a second, and stayed so. [Shared links](../docs/shared-links.md) describes what replaced its rules.
+The first release collapsed when the site's link was cut for a second, and stayed so. [Shared links](../docs/internals/shared-links.md) describes what replaced its rules.
 
 ## What amplified
 

@@ -2,7 +2,7 @@
 
 **Problem.** On 0001eadc, `push-surge` missed 94,808 segments with no fault, at a reach of 0.58 and 0.47 (seed 501, 8 cores; the run was also void, after the first miss).
 Full edges spilled viewers to the central relays, which budgeted only their own links. The gate that closed the central tier reacted once the edges were starved.
-[Shared links](../docs/shared-links.md#one-budget-for-the-sites-link) describes what replaced it.
+[Shared links](../docs/internals/shared-links.md#one-budget-for-the-sites-link) describes what replaced it.
 
 ## What can be measured
 

@@ -2,7 +2,7 @@
 
 **Problem.** With [the budget](site-budget.md), a link below the edges' copies still cycled between saturation and shedding. Halving it for 12 s cost 126,313 missed
 segments, and the sale had most of the gaps. Without any fault, a link at 64% of the need dropped 151 admitted viewers.
-[Shared links](../docs/shared-links.md#a-shortage-falls-on-the-least-watched) describes the result. Figures are from the deterministic simulator, one run each, unless they say otherwise.
+[Shared links](../docs/internals/shared-links.md#a-shortage-falls-on-the-least-watched) describes the result. Figures are from the deterministic simulator, one run each, unless they say otherwise.
 
 ## A newcomer's copy, or an admitted viewer's
 

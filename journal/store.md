@@ -1,7 +1,7 @@
 # The segment store
 
 The origin must write about 520 KB per stream and second at the disk's speed, confirm only synced data, and start in
-under 2 s with 10 million segments, without memory that grows with them. `docs/storage.md` describes the result.
+under 2 s with 10 million segments, without memory that grows with them. `docs/internals/storage.md` describes the result.
 
 Except under "On an idle machine", all figures are from one 32-core virtual machine with ext4 on a virtual disk. Other jobs shared it, at load averages
 from 3 to 200, and raw appends alone varied from 1,900 to 4,400 MB/s. Compare only neighbouring runs.

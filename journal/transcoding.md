@@ -45,5 +45,5 @@ The estimate, 0.03 cores plus 0.005 for each decoded and 0.014 for each encoded 
 
 ## Results
 
-`make bench-ladder`; the method and the current figures are in docs/transcoding.md. A first run, whose capacity probe was too short (137 viewers, so a crowd of 195), had a reach of 0.792
+`make bench-ladder`; the method and the current figures are in docs/guides/transcoding.md. A first run, whose capacity probe was too short (137 viewers, so a crowd of 195), had a reach of 0.792
 without the ladder and 1.000 with it, on air after 2.9 s. With two encoder threads, its parts were 77 ms behind at the median and at most 159 ms with a stopped transcoder, against 19 and 70 ms without a ladder.

@@ -1,5 +1,5 @@
 // Package admin is the Go client of Vokalo's admin API, and defines that API's JSON types. It imports only the
-// standard library. docs/admin-api.md describes the endpoints.
+// standard library. docs/reference/admin-api.md describes the endpoints.
 //
 // Give [NewClient] the admin URLs of all directory replicas, and the token of the least scope that the program needs:
 //

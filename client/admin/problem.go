@@ -23,7 +23,7 @@ type Problem struct {
 	Effect  string `json:"effect"`
 	// Size is the figure in Summary, for a problem that varies. An incident keeps the highest, with its Summary.
 	Size float64 `json:"size,omitempty"`
-	// Runbook is a heading of docs/runbook.md.
+	// Runbook is a heading of docs/guides/runbook.md.
 	Runbook string `json:"runbook"`
 	// Since is when a leader first saw the problem.
 	Since time.Time `json:"since,omitzero"`

@@ -111,7 +111,7 @@ func fetchLatestCheckpoint(
 		return nil, 0, errors.New("none of --origins has a checkpoint")
 	} else if index >= 0 {
 		return nil, 0, fmt.Errorf("origin %s has a checkpoint of directory %s, and another origin an unrelated one of "+
-			"directory %s; see docs/recovery.md", addresses[index], checkpoints[index].DirectoryID, latest.DirectoryID)
+			"directory %s; see docs/guides/recovery.md", addresses[index], checkpoints[index].DirectoryID, latest.DirectoryID)
 	}
 	maps.DeleteFunc(shardsByOrigin, func(id string, shard int) bool { return shard >= latest.Shards.Count || latest.Trust.IsRevoked(id) })
 	return latest, len(shardsByOrigin), nil

@@ -65,7 +65,7 @@ func newSimulateCommand() *cobra.Command {
 	flags.Int64Var(&seed, "seed", 0, "seed in place of the file's")
 	addNodeFlags(command, &options)
 	flags.BoolVar(&options.UseLoopback, "unshaped", false, "use plain loopback: no link limits, partitions or throttles")
-	flags.StringSliceVar(&hosts.hosts, "hosts", nil, "all hosts of the run, each HOST or HOST=TIER+TIER (see docs/simulation.md)")
+	flags.StringSliceVar(&hosts.hosts, "hosts", nil, "all hosts of the run, each HOST or HOST=TIER+TIER (see docs/guides/simulation.md)")
 	flags.IntVar(&options.HostIndex, "host-index", 0, "index of this host in --hosts, from 0")
 	flags.StringVar(&hosts.startTime, "start-time", "", "time of the first client on all hosts, in Unix seconds or RFC 3339")
 	flags.DurationVar(&options.BatchInterval, "batch-interval", 0, "pack the packets between hosts into one datagram per host and interval (default: off)")

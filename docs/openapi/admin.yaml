@@ -2,7 +2,7 @@ openapi: 3.1.0
 info:
   title: Vokalo admin API
   version: '1'
-  description: Every directory replica serves it on directory.admin_listen. docs/admin-api.md explains the fields,
+  description: Every directory replica serves it on directory.admin_listen. docs/reference/admin-api.md explains the fields,
     the errors and retries. An operation's x-scopes lists the kinds of token that it takes, as in `vokalo token
     KIND`. A publish token must be that of the stream. Rates are bytes per second on the wire. Later releases
     add fields.

@@ -49,7 +49,7 @@ paths:
     get:
       operationId: watchStream
       summary: Join or resume by the viewer protocol
-      description: See docs/viewer-protocol.md.
+      description: See docs/reference/viewer-protocol.md.
       x-scopes: [play]
       security: [{query: []}, {}]
       parameters:
@@ -93,7 +93,7 @@ paths:
     get:
       operationId: joinByHls
       summary: Admit one HLS viewer
-      description: See docs/hls.md.
+      description: See docs/reference/hls.md.
       x-scopes: [play]
       security: [{bearer: []}, {query: []}, {}]
       parameters:
@@ -187,7 +187,7 @@ paths:
     get:
       operationId: getCdnListing
       summary: List recent segments for native players at a CDN
-      description: See docs/cdn.md.
+      description: See docs/guides/cdn.md.
       responses:
         '200':
           description: Success
@@ -264,7 +264,7 @@ paths:
     get:
       operationId: getThumbnail
       summary: Get a picture that is at most 10 s old
-      description: See docs/thumbnails.md.
+      description: See docs/guides/thumbnails.md.
       x-scopes: [play]
       security: [{bearer: []}, {query: []}, {}]
       parameters: [{$ref: '#/components/parameters/size'}]
@@ -308,7 +308,7 @@ paths:
     post:
       operationId: sendReport
       summary: Report what a viewer has experienced since its last report
-      description: See docs/experience.md.
+      description: See docs/guides/experience.md.
       parameters:
         - name: session
           in: query
@@ -345,7 +345,7 @@ paths:
     get:
       operationId: listBroadcasts
       summary: List the newest 100 stored epochs
-      description: See docs/recordings.md.
+      description: See docs/guides/recordings.md.
       x-scopes: [replay]
       security: [{bearer: []}, {query: []}]
       parameters: [{name: highest_epoch, in: query, schema: {type: integer}}]
@@ -752,7 +752,7 @@ paths:
     post:
       operationId: getGrant
       summary: Get a grant for the ingest protocol
-      description: See docs/ingest-protocol.md.
+      description: See docs/reference/ingest-protocol.md.
       x-scopes: [publish]
       security: [{bearer: []}, {query: []}]
       parameters:
@@ -816,7 +816,7 @@ paths:
     post:
       operationId: postVideo
       summary: Publish fragmented MP4
-      description: See docs/video.md.
+      description: See docs/guides/video.md.
       x-scopes: [publish]
       security: [{bearer: []}, {query: []}]
       parameters:
@@ -833,7 +833,7 @@ paths:
     put:
       operationId: putVideo
       summary: Publish fragmented MP4
-      description: See docs/video.md.
+      description: See docs/guides/video.md.
       x-scopes: [publish]
       security: [{bearer: []}, {query: []}]
       parameters:
@@ -852,7 +852,7 @@ paths:
     post:
       operationId: publishByWhip
       summary: Publish by WHIP
-      description: See docs/whip.md.
+      description: See docs/guides/whip.md.
       x-scopes: [publish]
       security: [{bearer: []}, {query: []}]
       parameters:
@@ -1065,7 +1065,7 @@ components:
           required: true
           schema: {type: string}
     Refusal:
-      description: The code says what to do; see docs/viewer-protocol.md
+      description: The code says what to do; see docs/reference/viewer-protocol.md
       headers:
         Retry-After: {description: 'Seconds, if a retry may succeed', schema: {type: string}}
       content: {application/json: {schema: {$ref: '#/components/schemas/Refusal'}}}

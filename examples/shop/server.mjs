@@ -1,4 +1,4 @@
-// The backend of a small shopping app. docs/shopping-app.md explains it. It has no accounts, no payments and no
+// The backend of a small shopping app. docs/guides/shopping-app.md explains it. It has no accounts, no payments and no
 // database: anybody may sell and buy, and a restart forgets everything.
 
 import { randomUUID } from "node:crypto";

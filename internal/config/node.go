@@ -58,7 +58,7 @@ type Relay struct {
 	RTMPListen           string        `yaml:"rtmp_listen,omitempty" help:"listener for stock encoders, on owned relays only (default: off)"`
 	RTMPSListen          string        `yaml:"rtmps_listen,omitempty" help:"the same with the TLS certificate (default: off)"`
 	SRTListen            string        `yaml:"srt_listen,omitempty" help:"UDP listener for SRT encoders, on owned relays only (default: off)"`
-	SRTPassphrase        string        `yaml:"srt_passphrase,omitempty"` // see docs/video.md
+	SRTPassphrase        string        `yaml:"srt_passphrase,omitempty"` // see docs/guides/video.md
 	WHIPListen           string        `yaml:"whip_listen,omitempty" help:"UDP and TCP listener for the media of WHIP senders, on owned relays only (default: off)"`
 	WHIPHosts            []string      `yaml:"whip_hosts,omitempty" help:"IP addresses or names at which senders reach that listener (default: the host of public_url)"`
 	StopWindow           time.Duration `yaml:"stop_window,omitempty" help:"how long viewers wait for a stock encoder that has stopped cleanly, up to 25s (default 10s)"`
@@ -66,7 +66,7 @@ type Relay struct {
 	TranscodeCores       float64       `yaml:"transcode_cores,omitempty" help:"most cores for all transcoding and thumbnails (default: half of the relay's)"`
 	RequirePlaybackToken bool          `yaml:"require_playback_token,omitempty" help:"set the whole cluster's playback policy to token when this relay starts"`
 	MaxRequestRate       int           `yaml:"max_request_rate,omitempty" help:"requests per second from one address (default 20000)"`
-	CDNSecret            string        `yaml:"cdn_secret,omitempty"` // which the CDN must send with every pull; see docs/cdn.md
+	CDNSecret            string        `yaml:"cdn_secret,omitempty"` // which the CDN must send with every pull; see docs/guides/cdn.md
 }
 
 // Origin holds an origin's settings.

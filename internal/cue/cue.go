@@ -1,4 +1,4 @@
-// Package cue defines the small JSON events that travel inside a stream's video, and their limits. See docs/cues.md.
+// Package cue defines the small JSON events that travel inside a stream's video, and their limits. See docs/guides/cues.md.
 package cue
 
 import (

@@ -8,7 +8,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/directory/state"
 )
 
-// This file lets a change name the state that its sender saw. See "Conditions" in docs/admin-api.md.
+// This file lets a change name the state that its sender saw. See "Conditions" in docs/reference/admin-api.md.
 
 // These are the query parameters of the conditions.
 const (

@@ -17,7 +17,7 @@ import (
 )
 
 // This file makes an operator's change take effect at most once, and never over a later one. See "Retries" in
-// docs/admin-api.md.
+// docs/reference/admin-api.md.
 
 const (
 	pathRequestID   = "/raft/v1/request-id" // answers admin.RequestID to other replicas

@@ -1,5 +1,5 @@
 // Package directory runs one directory replica: the Raft node, the endpoints for relays and origins, the admin API,
-// and, while it leads, lease maintenance and the autoscaler. See docs/directory.md.
+// and, while it leads, lease maintenance and the autoscaler. See docs/internals/directory.md.
 package directory
 
 import (

@@ -14,7 +14,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
-// These tests are expected failures. Each has an entry under "Known issues" in the README.
+// These tests are expected failures. Each has an entry in docs/known-issues.md.
 
 // outageTimeout is how long a test waits for something that an open bug prevents.
 const outageTimeout = 5 * time.Second

@@ -1,6 +1,6 @@
 // Package experience turns viewers' reports into percentiles. A relay's Collector counts them in histograms, and a
 // directory replica's Table merges the relays' summaries. Reports are untrusted, so nothing but displays depends on
-// them. The package reads no clock. See docs/experience.md.
+// them. The package reads no clock. See docs/guides/experience.md.
 package experience
 
 import (

@@ -1,4 +1,4 @@
-// Package httpserver builds the HTTP servers that face clients and operators, with the limits of docs/limits.md and
+// Package httpserver builds the HTTP servers that face clients and operators, with the limits of docs/reference/limits.md and
 // HTTPS with certificate reload. A PublicServer also keeps the work for newcomers within a budget.
 package httpserver
 

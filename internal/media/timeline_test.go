@@ -106,7 +106,7 @@ func TestChangeOfCameraKeepsTimestamps(t *testing.T) {
 }
 
 // The input equals that of a camera whose delay rises by pause, so this limit follows from the test above.
-// It is under "Known issues" in the README.
+// It is in docs/known-issues.md.
 func TestShortPauseOfTheVideoClockIsNotCorrected(t *testing.T) {
 	const start, pause = 6 * time.Second, 700 * time.Millisecond
 	c := newCapture(t, 30, 44100, 24*time.Second)

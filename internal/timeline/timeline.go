@@ -1,6 +1,6 @@
 // Package timeline decides where each segment lies in its show: its HLS numbers, its timestamps and its date. A
 // broadcast's gateway writes entries (see Writer), the halls store them, and every playlist is computed from them.
-// The package is pure. See docs/hls.md and journal/stored-timeline.md.
+// The package is pure. See docs/reference/hls.md and journal/stored-timeline.md.
 package timeline
 
 import (

@@ -49,7 +49,7 @@ type VersionSpan struct {
 func (s VersionSpan) IsEmpty() bool { return s.Until <= s.After }
 
 // Checkpoint is the part of the directory's state that nodes cannot supply again. Every origin stores the latest.
-// It is immutable. See docs/recovery.md.
+// It is immutable. See docs/guides/recovery.md.
 type Checkpoint struct {
 	ClusterID string `json:"cluster_id"`
 	Lineage

@@ -8,7 +8,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/timing"
 )
 
-// Records of the ingest protocol; see docs/ingest-protocol.md.
+// Records of the ingest protocol; see docs/reference/ingest-protocol.md.
 const (
 	TypeIngestSession Type = 16 // gateway to broadcaster
 	TypeIngestStatus  Type = 17 // gateway to broadcaster

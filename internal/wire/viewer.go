@@ -9,7 +9,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/timing"
 )
 
-// Records of the viewer protocol; see docs/viewer-protocol.md.
+// Records of the viewer protocol; see docs/reference/viewer-protocol.md.
 const (
 	TypeSession   Type = 1
 	TypeSegment   Type = 2

@@ -12,5 +12,5 @@
 | A stop window delays the resends of a backlog | By up to 12 s. `outages/drain-loses-rtmp-backlog.py` shows that it is then stored |
 | A broadcaster that is silent for over 16 s outlasts its gateway | It loses nothing. With a publisher paused for 22 s, the drain ended after 16.7 s and the relay was killed; it resumed elsewhere in the same epoch, and all 34 segments were stored |
 | A stock encoder's lasting lag counts as link delay | Holds. After five RTMP encoders fell 0.7 s behind together, their gateway admitted three newcomers at once |
-| A key rotation's `retire` during a backfill | Not run. Its ticket is renewed, and [the rotation](../../docs/maintenance.md#rotating-keys) waits for earlier broadcasts, whose grants are old |
+| A key rotation's `retire` during a backfill | Not run. Its ticket is renewed, and [the rotation](../../docs/guides/maintenance.md#rotating-keys) waits for earlier broadcasts, whose grants are old |
 | `TestRealTimeTranscoderFaults` fails on a busy machine | 4 of 8 runs failed on three cores that the browsers shared. ffmpeg runs at niceness 10, and in the four runs that counted pictures it was up to 31 behind the source, also before the first fault. Late pictures go with a later segment, which probably causes the stall or the missing second of frames. The priority protects live delivery, so it stays |

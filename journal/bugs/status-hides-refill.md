@@ -2,7 +2,7 @@
 
 **Found by:** a model testing the operator's tools.
 
-**How it showed:** Both disks were replaced as `docs/maintenance.md` says, each after `vokalo status` showed no problem. 99 of 120 acked segments were then in neither hall.
+**How it showed:** Both disks were replaced as `docs/guides/maintenance.md` says, each after `vokalo status` showed no problem. 99 of 120 acked segments were then in neither hall.
 
 **Cause:** `origin_out_of_sync` had a hold time of 3 s. Nothing at all was listed for an origin that had not reached its peer, had not reported to a new leader, or whose latest report came from its previous process.
 

@@ -140,7 +140,7 @@ func checkHLSDeadlines(history []event, report reportFunc) {
 	reportMiss := func(e, missed event) {
 		deadline := missed.Since + maxDelay
 		allowance := windows.findAllowance(deadline)
-		lacksPicture := isVideoStream(e.Stream) && missed.FrameCount == 0 // docs/hls.md omits such a last segment
+		lacksPicture := isVideoStream(e.Stream) && missed.FrameCount == 0 // docs/reference/hls.md omits such a last segment
 		isExempt := allowance.exempts(e.Stream) || allowance.ExemptsHLS
 		if !isExempt && !lacksPicture && !deletions.covers(missed, deadline) {
 			report(e, "missed sequence %s, due at %v", formatSequence(missed.Sequence), deadline)

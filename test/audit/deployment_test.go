@@ -28,7 +28,7 @@ type layout struct {
 	hasCostlyHandshakes               bool // RSA, and no TLS session is resumed
 }
 
-// startCluster deploys the nodes as docs/deployment.md describes, and returns when all are ready.
+// startCluster deploys the nodes as docs/guides/deployment.md describes, and returns when all are ready.
 func startCluster(ctx context.Context, t *testing.T, executable, directory string, l layout, r *recorder) *cluster {
 	c := &cluster{
 		recorder: r, layout: l, t: t, ctx: ctx, executable: executable, directory: directory,

@@ -31,7 +31,7 @@ const (
 	maxRefusalTime = 3 * time.Second
 )
 
-// hlsSession is a player of docs/hls.md, from one request for the multivariant playlist.
+// hlsSession is a player of docs/reference/hls.md, from one request for the multivariant playlist.
 type hlsSession struct {
 	*cluster
 	name, stream string

@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-// knownIssue is the signature of an open bug in the project's README. Delete it with its entry there.
+// knownIssue is the signature of an open bug in docs/known-issues.md. Delete it with its entry there.
 type knownIssue struct {
 	scenarioName, checkName string
 	windowPrefix            string // of the windows' names

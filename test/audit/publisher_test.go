@@ -32,7 +32,7 @@ const (
 	raiseFitting raiseKind = "fitting" // the cluster has ample capacity, so nobody may be lowered further or queued
 )
 
-// publisher implements docs/ingest-protocol.md. The atomic fields are for other goroutines.
+// publisher implements docs/reference/ingest-protocol.md. The atomic fields are for other goroutines.
 type publisher struct {
 	*cluster
 	name, stream string

@@ -12,7 +12,7 @@ import (
 	"time"
 )
 
-// Record types of docs/viewer-protocol.md and docs/ingest-protocol.md.
+// Record types of docs/reference/viewer-protocol.md and docs/reference/ingest-protocol.md.
 const (
 	viewerSession, viewerSegment, viewerGap, viewerHeartbeat, viewerHandoff, viewerEnd, viewerPart = 1, 2, 3, 4, 5, 6, 7
 	ingestSession, ingestStatus, ingestHandoff, ingestError                                        = 16, 17, 18, 19

@@ -26,7 +26,7 @@ func formatLabel(stream string, sequence uint64) string {
 	return fmt.Sprintf("AUDIT %s %d ", stream, sequence)
 }
 
-// addShard follows docs/growth.md.
+// addShard follows docs/internals/growth.md.
 func (c *cluster) addShard(shard int) {
 	var adminURLs []string
 	for _, replica := range c.replicas {
@@ -56,7 +56,7 @@ func (c *cluster) saveCheckpoint(fileName string) {
 		filepath.Join(c.directory, fileName))
 }
 
-// restoreDirectory erases every replica, and follows docs/recovery.md. It saves the checkpoint unless that exists.
+// restoreDirectory erases every replica, and follows docs/guides/recovery.md. It saves the checkpoint unless that exists.
 func (c *cluster) restoreDirectory(fileName string) {
 	c.killNodes(c.replicas...)
 	time.Sleep(c.outage)

@@ -27,7 +27,7 @@ type succession struct {
 	isReleased         bool          // the earlier epoch of incoming has left the air
 }
 
-// ladderChange coordinates the two epochs of "Ladders" in docs/ingest-protocol.md.
+// ladderChange coordinates the two epochs of "Ladders" in docs/reference/ingest-protocol.md.
 type ladderChange struct {
 	due           chan struct{} // the earlier epoch closes it after setting previousEpoch
 	previousEpoch uint64
@@ -98,7 +98,7 @@ func (p *publisher) leaveWhenDone() {
 	}
 }
 
-// sendBackfill implements "Backfill" of docs/ingest-protocol.md after publishStream, and records what stays unacked.
+// sendBackfill implements "Backfill" of docs/reference/ingest-protocol.md after publishStream, and records what stays unacked.
 func (p *publisher) sendBackfill(ctx context.Context) {
 	delete(p.unacked, p.capturedCount.Load()) // that segment is incomplete
 	if len(p.unacked) == 0 {

@@ -48,7 +48,7 @@ func (c *cluster) createCertificate(host string) (relaySettings string) {
 
 func (c *cluster) getCertificatePath() string { return filepath.Join(c.directory, "public.crt") }
 
-// formatResumeURL returns the default of docs/deployment.md: the public port plus 1000.
+// formatResumeURL returns the default of docs/guides/deployment.md: the public port plus 1000.
 func formatResumeURL(relay *node) string {
 	address := netip.MustParseAddrPort(strings.TrimPrefix(relay.publicURL, "https://"))
 	return "https://" + netip.AddrPortFrom(address.Addr(), address.Port()+1000).String()

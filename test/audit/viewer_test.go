@@ -29,7 +29,7 @@ const viewerSilenceTimeout, partSilenceTimeout = 1500 * time.Millisecond, 800 * 
 
 var gapReasons = map[byte]string{1: "source", 2: "restart", 3: "slow_consumer", 4: "unavailable"}
 
-// viewer implements docs/viewer-protocol.md. It filters nothing: every record goes into the history.
+// viewer implements docs/reference/viewer-protocol.md. It filters nothing: every record goes into the history.
 type viewer struct {
 	*cluster
 	name, stream       string

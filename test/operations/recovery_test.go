@@ -107,7 +107,7 @@ func TestDirectoryIsRestoredAfterTheLossOfItsMajority(t *testing.T) {
 	origin.Kill()
 	for _, arguments := range [][]string{{"--bootstrap"}, {"--restore", staleCheckpoint}} {
 		o.foundDirectory(replicas, arguments...)
-		requireFailure(t, "docs/recovery.md", "origin", "--config", origin.GetConfigPath())
+		requireFailure(t, "docs/guides/recovery.md", "origin", "--config", origin.GetConfigPath())
 		if status, err := o.Admin.GetStatus(t.Context()); err != nil || status.Ready || status.Tiers["origin"].LiveCount > 0 {
 			t.Fatalf("after %s, the status is %+v, %v, expected no live origin", arguments[0], status, err)
 		}

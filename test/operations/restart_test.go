@@ -56,7 +56,7 @@ func TestRollingRestartUnderLoad(t *testing.T) {
 	}
 }
 
-// restartNodes follows the rolling restart of docs/maintenance.md: one node at a time, and the next once every node is ready.
+// restartNodes follows the rolling restart of docs/guides/maintenance.md: one node at a time, and the next once every node is ready.
 func restartNodes(ctx context.Context, c *cluster.Cluster) error {
 	for _, node := range c.ListNodes() {
 		if err := waitUntilAllReady(ctx, c); err != nil {

@@ -40,7 +40,7 @@ func TestExcessiveDeclarationIsLoweredWithNoFrameLost(t *testing.T) {
 	}
 }
 
-// ffmpeg states the bitrate of its first track only. This is the ladder of docs/video.md.
+// ffmpeg states the bitrate of its first track only. This is the ladder of docs/guides/video.md.
 func TestMultitrackDeclarationsFollowTheEncodedBitrates(t *testing.T) {
 	t.Parallel()
 	const stream = "multitrack"

@@ -1,5 +1,5 @@
 // Publishes a MediaStream by WHIP, and keeps it on air through drains, lost relays and changes of network.
-// docs/whip.md describes its use.
+// docs/guides/whip.md describes its use.
 
 import { RefusalError, WhipSession } from "./whipsession.js";
 

@@ -1,4 +1,4 @@
-// Reads a show from the CDN, and presents it as the records of the viewer protocol. See docs/viewer-protocol.md.
+// Reads a show from the CDN, and presents it as the records of the viewer protocol. See docs/reference/viewer-protocol.md.
 
 import { Answer } from "./body.js";
 import { sleep } from "./damping.js";

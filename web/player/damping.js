@@ -1,5 +1,5 @@
 // Keeps a crowd of viewers from multiplying its own requests, and decides when a viewer leaves a slow relay.
-// The rules and their values are in docs/viewer-protocol.md. Times are milliseconds of a monotonic clock.
+// The rules and their values are in docs/reference/viewer-protocol.md. Times are milliseconds of a monotonic clock.
 
 const INITIAL_HEDGE_COUNT = 2;
 const MAX_HEDGE_COUNT = 4;

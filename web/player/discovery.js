@@ -1,4 +1,4 @@
-// Learns other entry relays, so that a viewer does not depend on the configured ones. See docs/discovery.md.
+// Learns other entry relays, so that a viewer does not depend on the configured ones. See docs/guides/discovery.md.
 
 /** With this many configured relays, discovery is not used. */
 const SUFFICIENT_RELAY_COUNT = 3;

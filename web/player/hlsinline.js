@@ -1,4 +1,4 @@
-// Reads the answer to a join with inline=1, which may bring the first resources of playback. See docs/hls.md.
+// Reads the answer to a join with inline=1, which may bring the first resources of playback. See docs/reference/hls.md.
 
 const NEWLINE = 10;
 const NUMBER_SIGN = 35;

@@ -1,4 +1,4 @@
-// Extends the timeouts of a viewer's requests on a long path. The rules are in docs/viewer-protocol.md.
+// Extends the timeouts of a viewer's requests on a long path. The rules are in docs/reference/viewer-protocol.md.
 
 /** TCP, TLS 1.3 and the request. TLS 1.2 takes one more. */
 export const SETUP_ROUND_TRIP_COUNT = 3;

@@ -1,4 +1,4 @@
-// The embeddable player. See docs/player.md.
+// The embeddable player. See docs/guides/player.md.
 
 import { formatMimeType, getMediaSourceClass } from "./buffer.js";
 import { CueSchedule, followCues } from "./cues.js";

@@ -1,4 +1,4 @@
-// Decodes the records of the viewer protocol (docs/viewer-protocol.md).
+// Decodes the records of the viewer protocol (docs/reference/viewer-protocol.md).
 
 import { getRelay } from "./race.js";
 

@@ -1,4 +1,4 @@
-// Reads the playlists of recordings (docs/recordings.md).
+// Reads the playlists of recordings (docs/guides/recordings.md).
 
 /**
  * @typedef {object} StoredSegment

@@ -1,4 +1,4 @@
-// Measures what a viewer experiences, and reports it to its relay. See docs/experience.md.
+// Measures what a viewer experiences, and reports it to its relay. See docs/guides/experience.md.
 
 const POLL_MS = 100;
 /** A shorter standstill is not noticed, or is a seek. */

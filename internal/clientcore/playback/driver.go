@@ -1,4 +1,4 @@
-// Package playback is the viewer's side of docs/viewer-protocol.md as a state
+// Package playback is the viewer's side of docs/reference/viewer-protocol.md as a state
 // machine without I/O: joining, redirects, the queue, resuming and handoffs.
 //
 // A driver owns the sockets and the clock. It passes what it reads to a Machine,

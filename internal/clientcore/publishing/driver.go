@@ -1,4 +1,4 @@
-// Package publishing is the broadcaster's side of docs/ingest-protocol.md as a state machine
+// Package publishing is the broadcaster's side of docs/reference/ingest-protocol.md as a state machine
 // without I/O: the grant, the queue, resending, resuming and handoffs.
 //
 // A driver owns the sockets and the clock. It passes what it reads to a Machine, writes what

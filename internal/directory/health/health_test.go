@@ -191,7 +191,7 @@ func readFile(t *testing.T, path string) string {
 }
 
 func TestRunbookCoversEveryKindAndAlert(t *testing.T) {
-	runbook, rules := readFile(t, "docs/runbook.md"), readFile(t, "deploy/alerts.yaml")
+	runbook, rules := readFile(t, "docs/guides/runbook.md"), readFile(t, "deploy/alerts.yaml")
 	findSection := func(heading string) string {
 		_, section, _ := strings.Cut(runbook, "\n## "+heading+"\n")
 		section, _, _ = strings.Cut(section, "\n## ")

@@ -103,7 +103,7 @@ func (t *Tracker) CheckAuthority(replicated *state.State) error {
 	case err != nil || !replicated.IsUnplaced() || t.hasNothingToPlace:
 		return err
 	case t.refusedOrigin != "":
-		return fmt.Errorf("%w: origin %q has had a later checkpoint than the restored one; see docs/recovery.md",
+		return fmt.Errorf("%w: origin %q has had a later checkpoint than the restored one; see docs/guides/recovery.md",
 			state.ErrUnavailable, t.refusedOrigin)
 	}
 	return errRegistering

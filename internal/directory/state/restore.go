@@ -11,7 +11,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
-// A restored directory passes three stages; see docs/recovery.md.
+// A restored directory passes three stages; see docs/guides/recovery.md.
 //
 //  1. Until the origins have confirmed that its checkpoint was the latest (IsConfirmed), and the relays have then had
 //     time to register, it tells no node anything.
@@ -95,7 +95,7 @@ func (s *State) checkOriginCheckpoint(stored topology.CheckpointID) error {
 	}
 	return fmt.Errorf("%w: the origin's disk has checkpoint %d of directory %s, which directory %s does not include: "+
 		"it was bootstrapped again or restored from older data; restore it from `vokalo checkpoint`, "+
-		"see docs/recovery.md", ErrInvalid, stored.Version, stored.DirectoryID, s.Lineage.DirectoryID)
+		"see docs/guides/recovery.md", ErrInvalid, stored.Version, stored.DirectoryID, s.Lineage.DirectoryID)
 }
 
 // recordOriginDisk follows an origin's activation.
@@ -128,10 +128,10 @@ func (s *State) CheckConfirmation() error {
 	}
 	switch expectedCount := len(topology.Halls)*max(s.ShardCount, 1) - s.MissingOriginCount; {
 	case len(joined) < expectedCount:
-		return fmt.Errorf("%w: %d of %d origins have confirmed that this directory is the latest; see docs/recovery.md",
+		return fmt.Errorf("%w: %d of %d origins have confirmed that this directory is the latest; see docs/guides/recovery.md",
 			ErrUnavailable, len(joined), expectedCount)
 	case s.IsAdopting && expectedCount > 0 && !s.HasWitness:
-		return fmt.Errorf("%w: only origins with empty disks have joined the restored directory; see docs/recovery.md",
+		return fmt.Errorf("%w: only origins with empty disks have joined the restored directory; see docs/guides/recovery.md",
 			ErrUnavailable)
 	}
 	return nil

@@ -1,4 +1,4 @@
-// Package webhook tells HTTP receivers when shows start, end and lose their input. See docs/operations.md.
+// Package webhook tells HTTP receivers when shows start, end and lose their input. See docs/guides/operations.md.
 package webhook
 
 import (

@@ -8,7 +8,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/resource"
 )
 
-// CPU time on one server core; see docs/deterministic-simulation.md.
+// CPU time on one server core; see docs/internals/deterministic-simulation.md.
 const (
 	transferCost       = 14 * time.Microsecond // of one read or write
 	transferByteCost   = 0.4                   // nanoseconds

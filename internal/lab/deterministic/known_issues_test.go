@@ -44,7 +44,7 @@ type knownIssue struct {
 	invariant string
 }
 
-// knownIssues are open bugs of the README's "Known issues".
+// knownIssues are open bugs of docs/known-issues.md.
 var knownIssues = map[string]knownIssue{
 	"failover on links that are 90% used": {
 		edgeMbps: 150, centralMbps: 1000, firstSeed: 13, audience: "[[0, 0], [5, 300]]",

@@ -19,7 +19,7 @@ const (
 	takeoverDelay = 10 * time.Second
 )
 
-// Restore is the loss of every replica's disk, and the procedure of docs/recovery.md.
+// Restore is the loss of every replica's disk, and the procedure of docs/guides/recovery.md.
 type Restore struct {
 	At time.Duration
 	// BackupAt, unless 0, is when the operator has saved a checkpoint. They restore that first, and then the latest.

@@ -2,7 +2,7 @@
 //
 // Every decision is made by the product's own code: the relays' and origins' cores, the directory's Raft group and
 // the clients' machines. This package replaces only what connects them to sockets, timers and disks, by package model,
-// and passes what the clients saw to the ordinary judge. See docs/deterministic-simulation.md.
+// and passes what the clients saw to the ordinary judge. See docs/internals/deterministic-simulation.md.
 package deterministic
 
 import (

@@ -22,7 +22,7 @@ func selectBest[T any](sim *simulation, target scenario.Target, candidates []T, 
 	return candidates[:target.CountSelected(len(candidates))]
 }
 
-// resolveTargets follows the rules of docs/scenarios.md at the present instant.
+// resolveTargets follows the rules of docs/reference/scenarios.md at the present instant.
 func (sim *simulation) resolveTargets(fault *scenario.Fault) (selected targets) {
 	target := fault.Target
 	if target.SameAs != "" {

@@ -1,4 +1,4 @@
-// Package hlsplayer models the stock HLS players of a scenario, as docs/scenarios.md defines them, as a state
+// Package hlsplayer models the stock HLS players of a scenario, as docs/reference/scenarios.md defines them, as a state
 // machine without I/O. It knows HLS, and of the product only the entry URL and the queue ticket.
 //
 // A player makes one request at a time for playlists and segments, and another for content steering. With a

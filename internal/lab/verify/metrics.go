@@ -16,7 +16,7 @@ const (
 	earlyHandoffAge = 5 * time.Second
 )
 
-// Metrics holds the figures that docs/scenarios.md defines. Latencies are in
+// Metrics holds the figures that docs/reference/scenarios.md defines. Latencies are in
 // seconds, rounded up to the millisecond and to three significant digits.
 type Metrics struct {
 	// Goodput and Reach have one value per window in the scenario's expect section.

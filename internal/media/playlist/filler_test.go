@@ -156,7 +156,7 @@ func TestFillerAfterALongSegmentIsAsLong(t *testing.T) {
 	}
 }
 
-// An expected failure, with an entry under "Known issues" in the README.
+// An expected failure, with an entry in docs/known-issues.md.
 func TestFillerAgreesAfterAMissedShortSegment(t *testing.T) {
 	b := newBroadcast()
 	b.windows = append(b.windows, &Window{})

@@ -9,7 +9,7 @@ import (
 )
 
 // InlineType is the media type of a multivariant playlist that is followed by the resources with which its player
-// starts. Each resource is a line "SIZE NAME" and SIZE bytes. See docs/hls.md.
+// starts. Each resource is a line "SIZE NAME" and SIZE bytes. See docs/reference/hls.md.
 const InlineType = "application/vnd.vokalo.inline"
 
 // InlineResource is one resource of an InlineType body.

@@ -1,5 +1,5 @@
 // Package playlist decides what a live HLS media playlist lists, and renders it. It is pure: times are arguments, on any
-// monotonic clock that is never 0. See docs/hls.md and journal/hls-playlists.md.
+// monotonic clock that is never 0. See docs/reference/hls.md and journal/hls-playlists.md.
 package playlist
 
 import (

@@ -1,5 +1,5 @@
 // Package transcode encodes lower renditions of one H.264 track with an ffmpeg child process. The process holds no
-// state that matters: a replacement continues from the retained source. See docs/transcoding.md.
+// state that matters: a replacement continues from the retained source. See docs/guides/transcoding.md.
 package transcode
 
 import (

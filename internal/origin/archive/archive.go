@@ -1,4 +1,4 @@
-// Package archive moves a hall's recordings to S3-compatible storage, and reads them back. See docs/archive.md.
+// Package archive moves a hall's recordings to S3-compatible storage, and reads them back. See docs/guides/archive.md.
 //
 // The bucket, which both halls of a shard share, is the source of truth. Each hall keeps a catalog of it: a second
 // store.Store with a stub for each archived segment and a copy of each small record. Only importObject writes the

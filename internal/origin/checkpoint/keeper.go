@@ -1,5 +1,5 @@
 // Package checkpoint is an origin's copy of the directory's checkpoint. It merges what the directory and the peer hall
-// send, stores it, and applies its deletions. It starts no goroutine and reads no clock. See docs/recovery.md.
+// send, stores it, and applies its deletions. It starts no goroutine and reads no clock. See docs/guides/recovery.md.
 package checkpoint
 
 import (
@@ -197,7 +197,7 @@ func (k *Keeper) CheckDeletions() error {
 	}
 	if current := k.Get(); current != nil && !current.OmittedDeletions.IsEmpty() {
 		return fmt.Errorf("the origin lacks the deletions of checkpoints %d to %d, which neither the directory nor "+
-			"the peer hall has supplied; see docs/recovery.md",
+			"the peer hall has supplied; see docs/guides/recovery.md",
 			current.OmittedDeletions.After+1, current.OmittedDeletions.Until)
 	}
 	return nil

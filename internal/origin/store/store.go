@@ -4,7 +4,7 @@
 // A record is immutable and is written once. Append reports success only after fdatasync, and
 // every read method sees durable records only. The log is the only source of truth: a missing or
 // damaged index file is rebuilt from it. Memory use and the time that Open takes are bounded by
-// the size of one log file, not by the stored history. docs/storage.md describes the formats.
+// the size of one log file, not by the stored history. docs/internals/storage.md describes the formats.
 package store
 
 import (

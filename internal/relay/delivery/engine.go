@@ -3,7 +3,7 @@
 //
 // Native delivery, HLS and replay only produce bytes for an Exchange. Requests that may block go to an http.Handler
 // through Exchange.ServeHandler. No call blocks on a socket, and the time is an argument, so a simulator can drive a
-// Worker with its own Socket. See docs/delivery.md.
+// Worker with its own Socket. See docs/internals/delivery.md.
 package delivery
 
 import (

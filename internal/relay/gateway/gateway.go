@@ -1,7 +1,7 @@
 // Package gateway is the relay's duty towards broadcasters. It connects the decisions
 // of package forwarding to HTTP, sockets, links, timers and the directory.
 //
-// The protocol is in docs/ingest-protocol.md.
+// The protocol is in docs/reference/ingest-protocol.md.
 package gateway
 
 import (

@@ -10,7 +10,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
-// These tests are expected failures. Each has an entry under "Known issues" in the README.
+// These tests are expected failures. Each has an entry in docs/known-issues.md.
 
 func TestUnverifiedAddressOfTheCDNKeepsItsBudget(t *testing.T) {
 	c, _ := startFullCluster(t)

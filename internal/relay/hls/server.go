@@ -3,7 +3,7 @@
 // A request for the multivariant playlist admits a viewer, and every later URL carries its signed session. An owned
 // relay holds the session's media playlists. Their segment URIs name whichever relay holds the reservation,
 // so a handoff is a change in later URIs, which every player follows. No relay asks another: the holder chooses a target
-// from the directory's load hints, and the target reserves at the first request or redirects it. See docs/hls.md.
+// from the directory's load hints, and the target reserves at the first request or redirects it. See docs/reference/hls.md.
 package hls
 
 import (

@@ -8,7 +8,7 @@ import (
 // HoldReason names the expected load for which a Hold keeps capacity.
 type HoldReason uint8
 
-// docs/admission.md has the rate and the duration of each.
+// docs/internals/admission.md has the rate and the duration of each.
 const (
 	HoldEndedSubscriptions HoldReason = iota // subscribers that may return
 	HoldOfflineViewers                       // viewers that were closed as unreachable

@@ -18,7 +18,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
-// This file answers clients' requests for thumbnails and previews. See docs/thumbnails.md.
+// This file answers clients' requests for thumbnails and previews. See docs/guides/thumbnails.md.
 
 // The pictures of a stream or of a recording.
 const (

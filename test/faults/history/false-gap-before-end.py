@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""VW9, docs/viewer-protocol.md: a gap precedes the end record only for unsent segments, unless both halls have restarted.
+"""VW9, docs/reference/viewer-protocol.md: a gap precedes the end record only for unsent segments, unless both halls have restarted.
 
 Trigger: each of 30 sellers ends, waits for the gateway to close, and starts its next broadcast at once. CONTROL=1 waits 80 ms more."""
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B4: newcomers are queued only under overload, and joins that never fetch hold at most 15% of a link (docs/hls.md).
+"""B4: newcomers are queued only under overload, and joins that never fetch hold at most 15% of a link (docs/reference/hls.md).
 
 Two relays have capacity for 85 viewers. A viewer joins twice a second, and leaves once it is admitted.
 Trigger: one client requests index.m3u8 150 times every 11 s, and fetches nothing else. CONTROL=1 leaves it out."""

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A show ends, an RTMP encoder starts the next one at once, and the backend posts a cue 0.4 s after that start. The gateway reports
-video within 6 s and the cue is not of the ended show, so it must be written (PL7; docs/cues.md).
+video within 6 s and the cue is not of the ended show, so it must be written (PL7; docs/guides/cues.md).
 
 The control waits 4 s between the shows, and posts at the same time after the encoder's start.
 """

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""In an HTTPS cluster with a private certificate authority, which docs/deployment.md says that relays need not trust, a stock HLS
+"""In an HTTPS cluster with a private certificate authority, which docs/guides/deployment.md says that relays need not trust, a stock HLS
 player joined at a relay that is then revoked. When its second holder is killed 10 s later, the third must serve it (AC6, HL4).
 
 The control adds the certificate to the relays' system trust, with SSL_CERT_FILE.

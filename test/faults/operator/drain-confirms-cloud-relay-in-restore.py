@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """`vokalo node drain` must not report a cloud relay as sealed while a viewer is attached to it (SC1).
 
-The drain waits for a viewer that follows no handoff, and the directory is restored meanwhile as docs/recovery.md describes.
+The drain waits for a viewer that follows no handoff, and the directory is restored meanwhile as docs/guides/recovery.md describes.
 With CONTROL=1 the replicas restart with their disks. The provider command is a local mock.
 Usage: drain-confirms-cloud-relay-in-restore.py PATH/TO/vokalo. Exits 1 if the bug is present, 0 if not, 2 if it could not run."""
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""DI3, OP7: while a replica moves to another IP address by docs/maintenance.md, a change of leader leaves every relay in service.
+"""DI3, OP7: while a replica moves to another IP address by docs/guides/maintenance.md, a change of leader leaves every relay in service.
 
 Half of the relays and origins have been restarted with the new `replicas` entry. Trigger: the leader pauses for 2.5 s, until the
 moved replica is elected. CONTROL=1 restarts every node with the new entry first."""

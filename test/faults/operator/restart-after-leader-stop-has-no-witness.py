@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""With one of three replicas down, another that is restarted with SIGTERM must rejoin with the third (docs/directory.md).
+"""With one of three replicas down, another that is restarted with SIGTERM must rejoin with the third (docs/internals/directory.md).
 
 One follower is restarted while the other is paused. After the cluster is healthy again, the leader is killed, and the first follower
 is restarted at once. With CONTROL=1 no follower is paused.

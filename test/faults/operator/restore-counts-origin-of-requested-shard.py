@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A directory that is restored with --allow-missing must not wait for the lost origin (OP3; docs/recovery.md, step 2).
+"""A directory that is restored with --allow-missing must not wait for the lost origin (OP3; docs/guides/recovery.md, step 2).
 
 Shard 1 is requested, and only its hall a runs. Hall b and the replicas' disks are lost, and --origins names every surviving origin.
 With CONTROL=1 the origin of shard 1 is not started.

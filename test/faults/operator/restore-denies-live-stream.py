@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """During a restore of the directory, the admin commands must not answer that a running broadcast does not exist (OP3, OP10).
 
-They run directly after step 3 of docs/recovery.md. With CONTROL=1 the replicas restart with their disks.
+They run directly after step 3 of docs/guides/recovery.md. With CONTROL=1 the replicas restart with their disks.
 Usage: restore-denies-live-stream.py PATH/TO/vokalo. Exits 1 if the bug is present, 0 if not, 2 if it could not run."""
 
 import signal

@@ -49,7 +49,7 @@ wait_until_healthy()
 time.sleep(3)
 reconnect_publisher(publisher, 2)
 first_by_id = {event["id"]: event for event in reversed(events)}
-# docs/recovery.md announces the second stream.started, which may count as a repeat.
+# docs/guides/recovery.md announces the second stream.started, which may count as a repeat.
 report_verdict(
     [
         f"id {event['id']} names an event of epoch {first_by_id[event['id']]['epoch']} and a later one of epoch {event['epoch']}"

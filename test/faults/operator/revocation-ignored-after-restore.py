@@ -2,7 +2,7 @@
 """After a restore from an origin's backup, `node revoke` must close the node's links and invalidate earlier tickets (AC5).
 
 The backup predates the revocation of edge-2. The replicas and both halls lose their disks while the relays keep running, as
-docs/recovery.md requires. After the restore, edge-1 is revoked. With CONTROL=1 the backup follows the revocation of edge-2.
+docs/guides/recovery.md requires. After the restore, edge-1 is revoked. With CONTROL=1 the backup follows the revocation of edge-2.
 Usage: revocation-ignored-after-restore.py PATH/TO/vokalo. Exits 1 if the bug is present, 0 if not, 2 if it could not run."""
 
 import http.client

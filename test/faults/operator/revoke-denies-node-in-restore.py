@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""OP10, AC5: a restored directory answers 503 instead of 404 for a node that may yet register (docs/admin-api.md, "Confirmation").
+"""OP10, AC5: a restored directory answers 503 instead of 404 for a node that may yet register (docs/reference/admin-api.md, "Confirmation").
 
 Trigger: edge-1 is paused during a restore, and `vokalo node revoke edge-1` follows the ready status. It continues 2 s later.
 CONTROL=1 leaves the restore out."""

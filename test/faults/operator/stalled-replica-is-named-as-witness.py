@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""With one of three replicas down, another that is restarted with SIGTERM must rejoin with the third (docs/directory.md).
+"""With one of three replicas down, another that is restarted with SIGTERM must rejoin with the third (docs/internals/directory.md).
 
 The replica that is down has a stalled disk: strace delays each fdatasync by 120 s. With CONTROL=1 it is paused with SIGSTOP instead.
 The other two are restarted in turn, 20 times in all, since the choice of the witness is a race.

@@ -2,7 +2,7 @@
 """B1, ST9, AD14: retention deletes only what is older than its limit, and no promise depends on a node's wall clock.
 
 With a retention of 7 days, hall a restarts with a clock that is 8 days fast. The clock is repaired 5 s later. Once the status
-lists no problem, the disk of hall b is replaced as docs/maintenance.md describes. CONTROL=1 restarts hall a with the right time.
+lists no problem, the disk of hall b is replaced as docs/guides/maintenance.md describes. CONTROL=1 restarts hall a with the right time.
 """
 
 import signal

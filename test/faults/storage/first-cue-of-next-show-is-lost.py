@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""PL8, docs/cues.md: a cue that is answered 200 reaches the show on air, also after a reconnect. A live stream gets no 409.
+"""PL8, docs/guides/cues.md: a cue that is answered 200 reaches the show on air, also after a reconnect. A live stream gets no 409.
 
 A show starts at another gateway 0.3 s after the previous one's end, and a cue is posted at once. CONTROL=1 waits 6 s between the shows.
 """

@@ -31,7 +31,7 @@ type signature struct {
 	isFirstOfEpochOnly bool
 }
 
-// signatures are open bugs of the README's known issues. Delete one with its entry there.
+// signatures are open bugs of docs/known-issues.md. Delete one with its entry there.
 var signatures = []signature{
 	{
 		name: "a cut of the site on a link that is 90% used", aftereffectS: 15, isLongTailOnly: true,

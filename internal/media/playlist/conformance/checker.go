@@ -1,7 +1,7 @@
 // Package conformance checks HLS playlists against the MUSTs of draft-pantos-hls-rfc8216bis-22 that their text can
 // show: in one playlist, across its reloads, and across the variants and pathways of a presentation. Errors begin
 // with the draft's section. It shares no code with the renderer, and is for tests.
-// docs/hls.md lists what it leaves out.
+// docs/reference/hls.md lists what it leaves out.
 package conformance
 
 import (
