@@ -60,6 +60,7 @@ type Planner struct {
 	boots      bootModel
 	forecaster forecaster
 	stranded   strandedCapacity
+	limits     limitHistory
 	// keptCounts holds back the cancellation of boots, and demands holds back drains.
 	keptCounts, demands history
 	// completeSince and incompleteSince date the current run of complete or
@@ -106,14 +107,16 @@ func (p *Planner) Plan(now time.Time, observation Observation, inventory Invento
 			p.startAction(now, i, kind, reason)
 		}
 	}
-	t := sumReports(observation.Relays, func(id string) bool { return p.instances[id] != nil })
+	isManaged := func(id string) bool { return p.instances[id] != nil }
+	t := sumReports(p.limits.addObservation(now, observation.Relays), isManaged)
 	capacity := newCapacityModel(t, p.settings.InstanceRate)
 	p.forecaster.addObservation(now, observation.Relays, t)
 	if p.trackCompleteness(now, t) {
 		p.planCapacity(now, t, observation, p.classifyInstances(now, instances), capacity)
 	}
 	p.repeatThrottledLaunches(now, instances)
-	p.status.Demand, p.status.Capacity = t.demand, t.fixedCapacity+t.rentedCapacity
+	present := sumReports(observation.Relays, isManaged)
+	p.status.Demand, p.status.Capacity = present.demand, present.fixedCapacity+present.rentedCapacity
 	p.status.MeasuredBootCount = len(p.boots.samples)
 	booting := p.classifyInstances(now, instances).booting
 	p.status.Booting = p.estimateArrivals(now, booting, capacity.estimateInstanceLimit(t.rentedCount+len(booting)))

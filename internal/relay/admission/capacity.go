@@ -96,3 +96,13 @@ func (c *Controller) getAdvertisedCapacity() float64 {
 	}
 	return capacity
 }
+
+// getReportedLimit returns the reserved rate up to which newcomers are admitted. The limit of a shared host paces
+// admissions, and falls to 0 with any burst of work there, so it bounds the result only while clients wait.
+func (c *Controller) getReportedLimit() float64 {
+	freeRate := c.ledger.GetOwnFree(ledger.PriorityCrowd)
+	if hasQueue := c.queue.total.rate > 0 || c.cluster.queuedRatePerRelay > 0; hasQueue {
+		freeRate = c.ledger.GetFree(ledger.PriorityCrowd)
+	}
+	return max(c.ledger.GetReserved()+freeRate, 0)
+}

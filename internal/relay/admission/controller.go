@@ -196,7 +196,7 @@ func (c *Controller) FillReport(report *topology.Report) {
 	viewers := c.ledger.GetViewerTotal()
 	report.Sealed = c.sealed
 	report.IsInactive = !c.accepting
-	report.Limit = max(c.ledger.GetReserved()+c.ledger.GetFree(ledger.PriorityCrowd), 0)
+	report.Limit = c.getReportedLimit()
 	if c.cluster.maxLoad > 0 {
 		report.Limit = min(report.Limit, c.ledger.GetReserved()-viewers.Rate+c.cluster.maxLoad)
 	}

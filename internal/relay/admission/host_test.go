@@ -7,6 +7,7 @@ import (
 
 	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 	"github.com/vokalo-live/vokalo/internal/resource"
+	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
 const (
@@ -114,16 +115,41 @@ func TestFullRelayFitsACPUThatSlowsByAThird(t *testing.T) {
 	}
 }
 
-// The nodes' own start can keep a small host busy for seconds after they are ready.
-func TestEmptyRelayOnABusyHostAdmitsASeller(t *testing.T) {
-	c := newTestCluster(1, 1)
-	relay, sample := c.relays["edge-0"], resource.Sample{CoreLimit: 1, CoreCount: hostCoreCount}
+// runOnBusyHost ticks relay for 2 s, in which its siblings and other work take all cores.
+func runOnBusyHost(c *testCluster, relay *Controller) {
+	sample := resource.Sample{CoreLimit: 1, CoreCount: hostCoreCount}
 	sample.Siblings = resource.Siblings{Count: 5, Cores: 1}
 	for range 8 {
 		c.now = c.now.Add(TickInterval)
 		sample.At, sample.ForeignTime = c.now, sample.ForeignTime+hostCoreCount*TickInterval
 		relay.Tick(c.now, &ledger.Evidence{Resources: sample})
 	}
+}
+
+func TestBusyHostLowersTheReportedLimitOnlyWhileClientsWait(t *testing.T) {
+	c := newTestCluster(1, 1)
+	relay := c.relays["edge-0"]
+	getLimit := func() float64 {
+		var report topology.Report
+		relay.FillReport(&report)
+		return report.Limit
+	}
+	idleLimit := getLimit()
+	runOnBusyHost(c, relay)
+	if limit := getLimit(); limit != idleLimit {
+		t.Errorf("limit = %g without a queue, expected %g as on an idle host", limit, idleLimit)
+	}
+	decision := relay.AdmitViewer(c.now, &ViewerRequest{Client: forStar(Client{}), Rates: testRates})
+	if limit := getLimit(); decision.Action != Queue || limit != 0 {
+		t.Errorf("action = %d and limit = %g after a join, expected Queue and 0", decision.Action, limit)
+	}
+}
+
+// The nodes' own start can keep a small host busy for seconds after they are ready.
+func TestEmptyRelayOnABusyHostAdmitsASeller(t *testing.T) {
+	c := newTestCluster(1, 1)
+	relay := c.relays["edge-0"]
+	runOnBusyHost(c, relay)
 	if decision := relay.AdmitBroadcaster(c.now, Client{Stream: "shop"}, 1000, nil); decision.Action != Admit {
 		t.Errorf("decision = %+v, expected an admission", decision)
 	}

@@ -20,10 +20,7 @@ const (
 // limit of priority. It is negative above a limit, and +Inf if unit needs nothing. Every decision about capacity is
 // made by this function.
 func (l *Ledger) getHeadroom(priority Priority, unit *resource.Load, rate float64) float64 {
-	count := l.resources.GetHeadroomBelow(l.getLoad(), *unit, l.shares.getMaxUsage(priority))
-	if rate > 0 {
-		count = min(count, (l.shares[priority]*l.link.rate-l.GetReserved())/rate)
-	}
+	count := l.getOwnHeadroom(priority, unit, rate)
 	// What keeps the host of an empty relay busy may be the start of its nodes, and one seller adds little.
 	isFirstSeller := priority == PrioritySeller && l.GetReserved() == 0
 	if priority < PriorityKeep && !isFirstSeller {
@@ -34,6 +31,24 @@ func (l *Ledger) getHeadroom(priority Priority, unit *resource.Load, rate float6
 		count = min(count, 0) // optional work would delay handshakes
 	}
 	return l.scaleHeadroom(priority, count, rate)
+}
+
+// getOwnHeadroom is the part of getHeadroom that the relay's link and process set.
+func (l *Ledger) getOwnHeadroom(priority Priority, unit *resource.Load, rate float64) float64 {
+	count := l.resources.GetHeadroomBelow(l.getLoad(), *unit, l.shares.getMaxUsage(priority))
+	if rate > 0 {
+		count = min(count, (l.shares[priority]*l.link.rate-l.GetReserved())/rate)
+	}
+	return count
+}
+
+// GetOwnFree is GetFree without the limit that the relays of a host share.
+func (l *Ledger) GetOwnFree(priority Priority) float64 {
+	unit, rate := l.getTypicalNewcomer()
+	if count := l.getOwnHeadroom(priority, &unit, rate); count >= 0 {
+		return l.scaleHeadroom(priority, count, rate) * rate
+	}
+	return l.GetFree(priority)
 }
 
 // GetFree returns the rate of the typical newcomers that fit at priority. Above its limit it is negative, by the rate
