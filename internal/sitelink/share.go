@@ -162,7 +162,7 @@ func (s *Share) estimateSiteUse(now time.Time) topology.SiteLinkUse {
 	if s.own.IsMeasured {
 		use.QueueShare, use.IsMeasured = s.own.QueueShare, true
 	}
-	use.LateRate = s.own.LateRate
+	use.LateRate = int64(float64(s.own.LateRate) / s.Weight)
 	return use
 }
 

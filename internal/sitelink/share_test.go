@@ -80,3 +80,33 @@ func TestCopyAboveTheLimitNeedsALargerAudience(t *testing.T) {
 		}
 	}
 }
+
+func TestLateCopiesSaturateTheLinkWithAndWithoutAHint(t *testing.T) {
+	const relayCount, ownCopyRate, queueShare = 8, 100, 0.8
+	for _, test := range []struct {
+		ownLateRate           float64
+		isHinted, isSaturated bool
+	}{{10, true, true}, {10, false, true}, {4, true, false}, {4, false, false}} {
+		share, now := NewShare(Config{RelayRate: relayRate}), time.Unix(1000, 0)
+		share.Weight = 1.0 / relayCount
+		run := func(lateRate float64, isHinted bool) {
+			for end := now.Add(5 * time.Second); now.Before(end); now = now.Add(tickInterval) {
+				if isHinted {
+					share.SetHint(now, topology.SiteLinkHint{RelayCount: relayCount, SiteLinkUse: topology.SiteLinkUse{
+						CopyRate: relayCount * ownCopyRate, SentRate: relayCount * ownCopyRate,
+						LateRate: int64(relayCount * lateRate), QueueShare: queueShare, IsMeasured: true,
+					}})
+				}
+				share.Observe(now, &Evidence{
+					CopyRates: map[string]float64{"tail": ownCopyRate}, LateRate: lateRate,
+					QueueShares: []float64{queueShare, queueShare}, SentSize: ownCopyRate * float64(now.UnixMilli()) / 1000,
+				})
+			}
+		}
+		run(0, true)
+		run(test.ownLateRate, test.isHinted)
+		if isSaturated := share.GetBudget().IsSaturated; isSaturated != test.isSaturated {
+			t.Errorf("%+v: IsSaturated = %v", test, isSaturated)
+		}
+	}
+}
