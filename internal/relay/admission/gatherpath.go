@@ -18,17 +18,28 @@ const (
 	maxCopyShare = 0.5
 	// Copies below idleCopyShare of those links are taken not to fill a site's link that has no measurement.
 	idleCopyShare = 0.02
-	// Gathering itself ends a shortage, and would be switched on and off. So each hint of a shortage adds
-	// gatherHoldStep to it, up to gatherHoldTime. One burst then costs the viewers only seconds of redirects.
-	gatherHoldStep = 5 * time.Second
-	gatherHoldTime = 5 * time.Minute
+	// Gathering itself ends a shortage, and would be switched on and off. So each hint of a shortage doubles its
+	// duration, between these bounds. One burst then costs the viewers only seconds of redirects.
+	minGatherHoldTime = 5 * time.Second
+	maxGatherHoldTime = 5 * time.Minute
+	// Copies reach their ungathered rate within a session. A shortage after that starts at minGatherHoldTime again.
+	gatherRelapseTime = maxSessionDuration
 )
 
 // copySupply is what the hints show of the site's capacity for further copies.
 type copySupply struct {
 	isKnown bool
-	// shortUntil is when the gathering after a shortage ends.
+	// shortUntil is when the gathering ends, holdTime after the latest hint of a shortage.
 	shortUntil time.Time
+	holdTime   time.Duration
+}
+
+func (s *copySupply) recordShortage(now time.Time) {
+	if now.Sub(s.shortUntil) > gatherRelapseTime {
+		s.holdTime = 0
+	}
+	s.holdTime = min(max(2*s.holdTime, minGatherHoldTime), maxGatherHoldTime)
+	s.shortUntil = now.Add(s.holdTime)
 }
 
 func (c *Controller) observeCopySupply(loads *topology.Loads) {
@@ -42,8 +53,7 @@ func (c *Controller) observeCopySupply(loads *topology.Loads) {
 	// The measurement needs two subscribers at one central relay, which a cluster with few copies lacks.
 	c.copySupply.isKnown = hint.IsMeasured || float64(hint.CopyRate) < idleCopyShare*centralRate
 	if sitelink.IsQueueing(&hint.SiteLinkUse) || float64(hint.CopyRate) > maxCopyShare*centralRate {
-		remainingTime := max(c.copySupply.shortUntil.Sub(loads.ReceivedAt), 0)
-		c.copySupply.shortUntil = loads.ReceivedAt.Add(min(remainingTime+gatherHoldStep, gatherHoldTime))
+		c.copySupply.recordShortage(loads.ReceivedAt)
 	}
 }
 

@@ -33,14 +33,15 @@ func TestDistantViewerIsGatheredOnlyWhileCopiesMayBeScarce(t *testing.T) {
 		{time.Second, distant, quiet, Subscribe},
 		{time.Second, time.Millisecond, quiet, Redirect},
 		{time.Second, distant, queueing, Redirect},
-		{gatherHoldStep / 2, distant, quiet, Redirect},
-		{gatherHoldStep, distant, quiet, Subscribe},
+		{minGatherHoldTime / 2, distant, quiet, Redirect},
+		{minGatherHoldTime, distant, quiet, Subscribe},
 	}
 	for range 200 {
 		steps = append(steps, step{time.Second, distant, queueing, Redirect})
 	}
 	steps = append(steps,
-		step{gatherHoldTime / 2, distant, quiet, Redirect}, step{gatherHoldTime * 3 / 5, distant, quiet, Subscribe})
+		step{maxGatherHoldTime / 2, distant, quiet, Redirect}, step{maxGatherHoldTime * 3 / 5, distant, quiet, Subscribe},
+		step{2 * time.Minute, distant, queueing, Redirect}, step{2 * minGatherHoldTime, distant, quiet, Subscribe})
 	for index, step := range steps {
 		c.now = c.now.Add(step.elapsed)
 		c.tick()
@@ -48,6 +49,32 @@ func TestDistantViewerIsGatheredOnlyWhileCopiesMayBeScarce(t *testing.T) {
 		request := ViewerRequest{Client: Client{Stream: "small"}, RoundTrip: step.roundTrip}
 		if action := entry.AdmitViewer(c.now, &request).Action; action != step.expected {
 			t.Errorf("at step %d, the action is %v, expected %v", index, action, step.expected)
+		}
+	}
+}
+
+func TestGatheringDoesNotOscillateWhenItEndsTheShortage(t *testing.T) {
+	// The link queues from fillTimeS seconds after gathering ends, until drainTimeS seconds after it starts.
+	const fillTimeS, durationS, maxShortageCount = 8, 600, 8
+	for _, drainTimeS := range []int{1, 3, 7} {
+		relay, now := newTestCluster(2, 1).relays["edge-0"], time.Unix(2000, 0)
+		shortageCount, ungatheredS, remainingS := 0, 0, 0
+		for range durationS {
+			if now = now.Add(time.Second); now.After(relay.copySupply.shortUntil) {
+				ungatheredS++
+			}
+			if ungatheredS == fillTimeS {
+				shortageCount, ungatheredS, remainingS = shortageCount+1, 0, drainTimeS
+			}
+			use := topology.SiteLinkUse{IsMeasured: true}
+			if remainingS > 0 {
+				use.QueueShare, remainingS = 1, remainingS-1
+			}
+			relay.SetLoads(&topology.Loads{ReceivedAt: now, SiteLink: topology.SiteLinkHint{SiteLinkUse: use}})
+		}
+		if shortageCount > maxShortageCount {
+			t.Errorf("drainTimeS = %d: %d shortages in %d s, expected at most %d",
+				drainTimeS, shortageCount, durationS, maxShortageCount)
 		}
 	}
 }
