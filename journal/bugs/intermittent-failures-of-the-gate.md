@@ -15,6 +15,4 @@ A change of timing also reshuffles the simulator's seeds, of which about 0.7% fa
 | --- | --- |
 | `test/audit`, `checkSession` | It excuses the move of a viewer at the lowest rendition at any rise, also one that leaves that rendition's bitrate as it was |
 | `internal/relay/hls`, the tests of a distant reload | They no longer pin the bound between 503 and 400 through the server |
-| `sitelink.Share.estimateSiteUse` | Without a hint it compares one relay's `LateRate` with the whole site's copies. It should divide by `Weight` |
 | `isFillingWithinTick` | Any small growth in the previous ticks turns it off |
-| Gathering of distant viewers | Shortages over 5 s apart never add up, so it can oscillate. `site-uplink` has not run with it |

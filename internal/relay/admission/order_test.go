@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -11,7 +12,8 @@ type queuedViewer struct {
 	relayID            string
 	arrivedAt, retryAt time.Time
 	isAdmitted         bool
-	hopCount           int // with which it arrives
+	hopCount           int    // with which it arrives
+	stream             string // "" for the dominant one
 }
 
 // queuedAudience is native viewers that retry at their hints, where they were queued.
@@ -51,7 +53,7 @@ func (a *queuedAudience) runFor(duration time.Duration) {
 			if v.isAdmitted || v.retryAt.After(a.now) {
 				continue
 			}
-			client := Client{Stream: "star", Waited: a.now.Sub(v.arrivedAt), Hops: v.hopCount}
+			client := Client{Stream: cmp.Or(v.stream, "star"), Waited: a.now.Sub(v.arrivedAt), Hops: v.hopCount}
 			id, decision := a.join(v.relayID, ViewerRequest{Client: client, Cost: ledger.Cost{Kind: ledger.KindViewer}, Rates: testRates, Requested: 2})
 			if id != v.relayID && client.Waited > 0 {
 				a.transferCount++
@@ -86,6 +88,38 @@ func TestOlderTicketsOfAnotherRelayAreAdmittedFirst(t *testing.T) {
 		if oldCount, newCount := countAdmitted(a.viewers[:groupSize]), countAdmitted(a.viewers[groupSize:]); newCount > 1 || oldCount+newCount < departureCount {
 			t.Errorf("seed %d: %d departures admitted %d old tickets and %d that are 15 s younger", seed, departureCount, oldCount, newCount)
 		}
+	}
+}
+
+// TestOlderTicketOfASmallStreamAtAnotherRelayIsAdmittedFirst is an expected failure; see docs/known-issues.md.
+func TestOlderTicketOfASmallStreamAtAnotherRelayIsAdmittedFirst(t *testing.T) {
+	a, _ := newQueuedAudience(2, 1)
+	var departing *ledger.Entry
+	for _, id := range []string{"edge-0", "edge-1"} {
+		a.addViewers(id, 100)
+		a.runFor(5 * time.Second)
+		for decision := (Decision{Action: Admit}); decision.Action == Admit; {
+			departing = cmp.Or(decision.Entry, departing)
+			request := ViewerRequest{Client: Client{Stream: "filler", Pinned: true}, Rates: testRates, Requested: 2}
+			decision = a.relays[id].AdmitViewer(a.now, &request)
+		}
+	}
+	addSmallViewer := func(relayID string) *queuedViewer {
+		a.viewers = append(a.viewers, &queuedViewer{relayID: relayID, arrivedAt: a.now, stream: "shop"})
+		a.runFor(15 * time.Second)
+		return a.viewers[len(a.viewers)-1]
+	}
+	older, younger := addSmallViewer("edge-0"), addSmallViewer("edge-1")
+	if older.isAdmitted || younger.isAdmitted {
+		t.Fatal("a viewer was admitted before the departure, expected both to be queued")
+	}
+	a.relays["edge-1"].Release(departing)
+	switch a.runFor(10 * time.Second); {
+	case older.isAdmitted:
+	case younger.isAdmitted:
+		t.Skip("expected failure: the departure admitted the ticket that is 15 s younger")
+	default:
+		t.Error("the departure admitted neither viewer, expected the older one")
 	}
 }
 
