@@ -270,22 +270,48 @@ func (r *partRecorder) HandleParts(entry *Entry, firstPart int) {
 	r.spans = append(r.spans, [2]int{firstPart, len(entry.Boundaries) - 1})
 }
 
+// publishParts publishes the first partCount parts of segment 2:1, whose capture ended age ago.
+func publishParts(stream *Stream, partCount int, age time.Duration) {
+	prefix := segment.Prefix{Segment: segment.Segment{Sequence: segment.NewSequence(2, 1)}}
+	for index := range partCount {
+		prefix.Payload = append(prefix.Payload, 0)
+		prefix.Boundaries = append(prefix.Boundaries, segment.Boundary{Size: index + 1})
+	}
+	stream.PublishParts(segment.PrefixSet{prefix}, age)
+}
+
 // A relay whose budget pays for no catch-up after a cut asks its new source with FutureCursor.
 func TestFutureCursorGetsTheSegmentInProgressFromItsFirstPart(t *testing.T) {
 	table, sink := NewOriginTable(), &partRecorder{}
 	stream := table.Acquire("star")
 	publishSegment(stream, 2, 0)
-	publishParts := func(partCount int) {
-		prefix := segment.Prefix{Segment: segment.Segment{Sequence: segment.NewSequence(2, 1)}}
-		for index := range partCount {
-			prefix.Payload = append(prefix.Payload, 0)
-			prefix.Boundaries = append(prefix.Boundaries, segment.Boundary{Size: index + 1})
-		}
-		stream.PublishParts(segment.PrefixSet{prefix}, -time.Second)
-	}
-	publishParts(2)
+	publishParts(stream, 2, -time.Second)
 	table.Subscribe("star", Lease{}, sink).RequestParts(0, FutureCursor)
-	publishParts(3)
+	publishParts(stream, 3, -time.Second)
+	if expected := [][2]int{{0, 1}, {2, 2}}; !slices.Equal(sink.spans, expected) {
+		t.Fatalf("delivered the parts %v, expected %v", sink.spans, expected)
+	}
+}
+
+// A parent that does not carry the stream yet receives the earlier parts only after the request.
+func TestFutureCursorGetsTheFirstPartsThatArriveAfterTheRequest(t *testing.T) {
+	table, sink := NewOriginTable(), &partRecorder{}
+	table.Subscribe("star", Lease{}, sink).RequestParts(0, FutureCursor)
+	stream := table.Acquire("star")
+	publishParts(stream, 2, time.Second)
+	publishParts(stream, 3, -time.Second)
+	publishParts(stream, 4, -time.Second)
+	if expected := [][2]int{{0, 2}, {3, 3}}; !slices.Equal(sink.spans, expected) {
+		t.Fatalf("delivered the parts %v, expected %v", sink.spans, expected)
+	}
+}
+
+func TestFutureCursorGetsAPartThatWasInFlightAtTheRequest(t *testing.T) {
+	table, sink := NewOriginTable(), &partRecorder{}
+	stream := table.Acquire("star")
+	publishParts(stream, 2, time.Second)
+	table.Subscribe("star", Lease{}, sink).RequestParts(0, FutureCursor)
+	publishParts(stream, 3, time.Second)
 	if expected := [][2]int{{0, 1}, {2, 2}}; !slices.Equal(sink.spans, expected) {
 		t.Fatalf("delivered the parts %v, expected %v", sink.spans, expected)
 	}

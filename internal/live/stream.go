@@ -54,6 +54,18 @@ type Progress struct {
 	ArrivedAt time.Time
 	Age       time.Duration // at ArrivedAt, since the end of capture
 	Interval  time.Duration // the media time of one arrival: a maximum that decays
+	// Newest is the highest sequence in any rendition, and NewestEndedAt its latest Entry.EndedAt.
+	Newest        segment.Sequence
+	NewestEndedAt time.Time
+}
+
+// recordArrival takes an entry that has grown by mediaTime.
+func (p *Progress) recordArrival(entry *Entry, mediaTime time.Duration) {
+	p.ArrivedAt, p.Age = entry.ArrivedAt, entry.ArrivedAt.Sub(entry.EndedAt)
+	p.Interval = max(mediaTime, p.Interval*7/8)
+	if entry.Sequence >= p.Newest {
+		p.Newest, p.NewestEndedAt = entry.Sequence, entry.EndedAt
+	}
 }
 
 // GetStatus returns the current status.
@@ -198,10 +210,7 @@ func (s *Stream) insertLocked(entry *Entry) {
 	if firstPart == 0 && entry.IsComplete && r.partRequestCount == 0 {
 		lastPartDuration = entry.Duration
 	}
-	s.progress = Progress{
-		ArrivedAt: entry.ArrivedAt, Age: entry.ArrivedAt.Sub(entry.EndedAt),
-		Interval: max(lastPartDuration, s.progress.Interval*7/8),
-	}
+	s.progress.recordArrival(entry, lastPartDuration)
 	for _, subscription := range s.subscriptions {
 		subscription.offer(entry, firstPart)
 	}

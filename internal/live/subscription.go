@@ -56,6 +56,8 @@ type request struct {
 	partSink    PartSink         // nil if only complete segments are requested
 	after       segment.Sequence // every cached entry above it has been offered
 	requestedAt time.Time
+	// begun is the latest segment that was passed from its first part although after covers it. Its other parts follow.
+	begun segment.Sequence
 }
 
 // Subscribe reports the stream's status to sink, now and at each change. The caller must Close the result.
@@ -126,6 +128,7 @@ func (s *Subscription) addRequest(rendition uint8, cursor Cursor, partSink PartS
 	}
 	for _, entry := range offered {
 		if partSink != nil && !hadParts && !entry.IsComplete {
+			q.begun = entry.Sequence
 			s.replay(entry, cursor, now)
 		}
 	}
@@ -224,7 +227,8 @@ func (s *Subscription) offer(entry *Entry, firstPart int) {
 	q := &s.requests[entry.Rendition]
 	// A cursor comes from a client. It cannot cover what was captured after the request, and if it
 	// claims to, obeying it would starve everyone who shares this subscription.
-	if !q.isActive || entry.Sequence <= q.after && !entry.EndedAt.After(q.requestedAt) {
+	isCovered := entry.Sequence <= q.after && entry.Sequence != q.begun
+	if !q.isActive || isCovered && !entry.EndedAt.After(q.requestedAt) {
 		return
 	}
 	if entry.isExpired(q.requestedAt) && !s.acceptsExpired(entry.Rendition) {
@@ -232,6 +236,9 @@ func (s *Subscription) offer(entry *Entry, firstPart int) {
 	}
 	if q.after == 0 {
 		q.after = entry.Sequence - 1
+	}
+	if isCovered { // its earlier parts have been withheld
+		q.begun, firstPart = entry.Sequence, 0
 	}
 	s.pass(entry, firstPart)
 }

@@ -260,7 +260,21 @@ func (r *Router) limitCursor(p *path, rendition live.RenditionDemand, isFirst bo
 		isRecovery = isFirst && cursor.After != 0
 	}
 	if isRecovery && r.recovery.lacksCapacity(now) && !r.payForCatchUp(p, now) {
+		return p.route.skipToLiveEdge(cursor, now)
+	}
+	return cursor
+}
+
+// skipToLiveEdge returns cursor without its catch-up. A route that is up to date continues from its latest segment,
+// which costs no more than a join: live.FutureCursor would lose a segment that is in flight at the request.
+func (r *route) skipToLiveEdge(cursor live.Cursor, now time.Time) live.Cursor {
+	progress := r.stream.GetProgress()
+	maxAge := max(progress.Interval, timing.NominalSegmentDuration) + timing.SegmentStallMargin
+	if progress.Newest == 0 || now.Sub(progress.NewestEndedAt) > maxAge {
 		return live.Cursor{After: live.FutureCursor}
+	}
+	if liveEdge := progress.Newest - 1; cursor.After < liveEdge {
+		return live.Cursor{After: liveEdge}
 	}
 	return cursor
 }
