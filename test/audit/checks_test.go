@@ -263,7 +263,7 @@ func checkRendition(history []event, report reportFunc) {
 
 // checkSession refuses a connection that a relay closed, unless the relay was killed, the client made another request
 // there (a relay keeps one connection per session), a publisher exceeded the gateway's 6 s timeout, or the viewer's
-// own stream changes to higher bitrates and it accepts no lower rendition.
+// own stream changes to higher bitrates and it accepts no lower rendition, or the lowest is above its present bitrate.
 func checkSession(history []event, report reportFunc) {
 	explanations := map[string][]int{} // indexes in history, by node
 	for index, e := range history {
@@ -272,17 +272,21 @@ func checkSession(history []event, report reportFunc) {
 		}
 	}
 	acceptTimes, changes, windows := map[string]time.Duration{}, newBitrateChanges(), indexWindows(history)
-	isAtLowest := map[string]bool{}
+	sent, bitrates := indexSentSegments(history), map[string]int{}
 	for index, e := range history {
 		isChanging := changes.applyEvent(e) != ""
 		switch e.Kind {
 		case kindAccepted:
 			acceptTimes[e.Client] = e.At
 		case kindSegment:
-			isAtLowest[e.Client] = e.Rendition == 0
+			if renditions := sent[e.getKey()].Ladder; e.Rendition < len(renditions) {
+				bitrates[e.Client] = renditions[e.Rendition].Bitrate
+			}
 		}
-		// A rise may move a viewer that cannot be lowered.
-		mustMove := isChanging && (e.Class != classFlexible || isAtLowest[e.Client])
+		bitrate, hasBitrate := bitrates[e.Client]
+		raised := changes.raises[e.Stream].Ladder
+		isBelowLadder := hasBitrate && len(raised) > 0 && bitrate < raised[0].Bitrate
+		mustMove := isChanging && (e.Class != classFlexible || isBelowLadder)
 		if e.Kind != kindClosedByNode || e.Since != 0 && e.At-e.Since > 5*time.Second || mustMove {
 			continue
 		}

@@ -239,15 +239,20 @@ func TestAckNeedsOnlyTheHallsOfItsShard(t *testing.T) {
 	}
 }
 
-func TestRiseMayMoveAFlexibleViewerOnlyAtTheLowestRendition(t *testing.T) {
-	for rendition, expectedCount := range []int{0, 1} {
+func TestRiseMayMoveAFlexibleViewerOnlyIfTheLowestRenditionCostsMore(t *testing.T) {
+	for _, c := range []struct {
+		rendition     int
+		raised        ladder
+		expectedCount int
+	}{{0, raisedLadder, 0}, {1, raisedLadder, 1}, {0, oversizedLadder, 1}} {
 		history := []event{
-			{Kind: kindSegment, Client: "viewer", Class: classFlexible, Sequence: testEpoch, Rendition: rendition},
-			{Kind: kindRaised, Sequence: 2 * testEpoch, Detail: string(raiseAny)},
+			{Kind: kindSent, Sequence: testEpoch, Rendition: c.rendition, Ladder: defaultLadder},
+			{Kind: kindSegment, Client: "viewer", Class: classFlexible, Sequence: testEpoch, Rendition: c.rendition},
+			{Kind: kindRaised, Sequence: 2 * testEpoch, Detail: string(raiseAny), Ladder: c.raised},
 			{Kind: kindClosedByNode, Client: "viewer", Class: classFlexible},
 		}
-		if violations := listViolations(checkSession, history); len(violations) != expectedCount {
-			t.Errorf("at rendition %d the violations are %v, expected %d", rendition, violations, expectedCount)
+		if violations := listViolations(checkSession, history); len(violations) != c.expectedCount {
+			t.Errorf("%+v: the violations are %v", c, violations)
 		}
 	}
 }

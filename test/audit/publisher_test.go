@@ -176,7 +176,7 @@ func (p *publisher) publishStream(ctx, openContext context.Context) {
 	}
 	p.grant, p.stallTimeout, p.unacked = granted.Grant, publisherStallTimeout, map[uint64]*bufferedSegment{}
 	if p.raise != "" {
-		p.addOwnEvent(event{Kind: kindRaised, Sequence: granted.Epoch << 32, Detail: string(p.raise)})
+		p.addOwnEvent(event{Kind: kindRaised, Sequence: granted.Epoch << 32, Detail: string(p.raise), Ladder: p.ladder})
 	}
 	attached := p.requestUntilAnswered(openContext, func() []string { return p.listGateways() }, p.buildAttachRequest)
 	if attached == nil {
