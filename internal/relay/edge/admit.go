@@ -78,6 +78,8 @@ type Join struct {
 	isLowered   bool              // according to its ticket
 	tokenErr    error             // set if only its queue ticket excuses its expired token
 	broadcast   segment.Broadcast // that query's rendition indexes refer to
+
+	resumedEpoch uint32 // see findResumedEpoch
 }
 
 // IsResume reports, after the first Decide, whether the viewer was admitted earlier.
@@ -242,16 +244,21 @@ func (c *Core) refuseUnknownStream(join *Join) Outcome {
 // checkStatus refuses a stream that cannot be watched, and otherwise fills in query's rates.
 func (c *Core) checkStatus(join *Join, status *wire.Status) Outcome {
 	request, query := join.Request, &join.query
+	var isCertain bool
+	join.resumedEpoch, isCertain = c.findResumedEpoch(join, status)
+	if !isCertain && status.Broadcast.Epoch != 0 && c.mayLagResume(join, status) {
+		return refuseAsUnavailable("this relay may not have the latest status of stream %q yet", request.Stream)
+	}
 	c.selectEndedShow(join, status)
 	switch {
 	case c.Upstream.IsLost(request.Stream):
 		return refuseAsUnavailable("this relay has no upstream for stream %q", request.Stream)
-	case query.Resume && status.FollowsShowOf(join.findResumedEpoch(status)):
+	case query.Resume && status.FollowsShowOf(join.resumedEpoch):
 		return refuseAsEnded(request, segment.NewSequence(status.Show, 0)-1)
 	case status.State.IsOnAir():
 	case !query.Resume:
 		return c.refuseUnknownStream(join)
-	case status.State == wire.StateUnknown || status.Broadcast.Epoch < max(request.After.Epoch(), join.findResumedEpoch(status)):
+	case status.State == wire.StateUnknown || status.Broadcast.Epoch < max(request.After.Epoch(), join.resumedEpoch):
 		return refuseAsUnavailable("the origins do not know stream %q at present", request.Stream)
 	case !c.canSendLastSegments(join, status) && !join.isHandoffAtEnd(status):
 		return refuseAsEnded(request, status.LastSequence)

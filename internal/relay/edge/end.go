@@ -1,24 +1,35 @@
 package edge
 
 import (
+	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/timing"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
 // findResumedEpoch returns the epoch of the resume's latest session record, or 0 if that is not known. Its ticket has
-// only the low bits, so it is the epoch with those that is nearest to that of status.
-func (j *Join) findResumedEpoch(status *wire.Status) uint32 {
-	epoch := j.Request.After.Epoch()
-	if j.ticketEpoch == 0 || j.ticketEpoch == uint16(epoch) && epoch <= status.Broadcast.Epoch {
-		return epoch
+// only the low bits. See auth.ResolveEpoch.
+func (c *Core) findResumedEpoch(join *Join, status *wire.Status) (epoch uint32, isCertain bool) {
+	epoch = join.Request.After.Epoch()
+	if join.ticketEpoch == 0 || join.ticketEpoch == uint16(epoch) && epoch <= status.Broadcast.Epoch {
+		return epoch, true
 	}
-	return uint32(max(int64(status.Broadcast.Epoch)+int64(int16(j.ticketEpoch-uint16(status.Broadcast.Epoch))), 0))
+	ended := c.Table.PeekEndedShow(join.Request.Stream)
+	return auth.ResolveEpoch(join.ticketEpoch, status.Broadcast.Epoch,
+		status.Previous.Epoch, ended.Broadcast.Epoch, ended.Previous.Epoch)
+}
+
+// mayLagResume reports whether status would end join, whose ticket may be of an epoch far above that of status.
+func (c *Core) mayLagResume(join *Join, status *wire.Status) bool {
+	isRecent := c.now().Sub(join.ticket.NotBefore) < auth.MaxStatusLag
+	isCursorAhead := join.Request.After.Epoch() > status.Broadcast.Epoch
+	wouldEnd := status.FollowsShowOf(join.resumedEpoch) || !status.State.IsOnAir()
+	return wouldEnd && (isRecent || isCursorAhead)
 }
 
 // selectEndedShow replaces status by that of the resume's own show, if a later one has just followed it.
 func (c *Core) selectEndedShow(join *Join, status *wire.Status) {
-	epoch := max(join.findResumedEpoch(status), join.Request.After.Epoch())
+	epoch := max(join.resumedEpoch, join.Request.After.Epoch())
 	if !join.query.Resume || !status.FollowsShowOf(epoch) {
 		return
 	}
@@ -30,7 +41,7 @@ func (c *Core) selectEndedShow(join *Join, status *wire.Status) {
 // isHandoffAtEnd reports whether j follows a handoff within the broadcast that status has ended. It is admitted only to
 // be sent the end, since a viewer returns to its old relay after any refusal, and that one may be cut off.
 func (j *Join) isHandoffAtEnd(status *wire.Status) bool {
-	isOfBroadcast := j.findResumedEpoch(status) == status.Broadcast.Epoch
+	isOfBroadcast := j.resumedEpoch == status.Broadcast.Epoch
 	return j.Request.Handoff == wire.HandoffUpstreamLost && j.Price == nil && status.State == wire.StateEnded && isOfBroadcast
 }
 

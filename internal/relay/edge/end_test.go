@@ -2,7 +2,9 @@ package edge_test
 
 import (
 	"testing"
+	"time"
 
+	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/relay/edge"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
@@ -54,5 +56,38 @@ func TestResumeIsAdmittedToItsEndedShowWhileTheNextIsOnAir(t *testing.T) {
 		if acceptance := outcome.Acceptance; (acceptance != nil) != test.isAdmitted || test.isAdmitted && acceptance.Broadcast.Epoch != 2 {
 			t.Errorf("%+v got acceptance %+v and refusal %v", test, acceptance, outcome.Refusal)
 		}
+	}
+}
+
+// A ticket has only the low 16 bits of its epoch, and a restore of the directory raises the epoch by over 100,000.
+func TestResumeAtALaggingRelayIsNotEndedAfterTheEpochHasJumped(t *testing.T) {
+	for _, jump := range []uint32{1, 100_000, 120_000, 135_000, 160_000} {
+		for _, state := range []wire.StreamState{wire.StateLive, wire.StateEnded} {
+			lagging := liveStatus
+			lagging.State, lagging.Broadcast.Epoch, lagging.Show = state, 100_002, 100_002
+			laterEpoch := lagging.Broadcast.Epoch + jump
+			for after, age := range map[segment.Sequence]time.Duration{0: 0, segment.NewSequence(laterEpoch, 5): time.Minute} {
+				c := newTestCore(t)
+				ticket := auth.Ticket{Kind: auth.TicketResume, NotBefore: c.Table.Now().Add(-age), Epoch: uint16(laterEpoch)}
+				request := wire.WatchRequest{Stream: "star", Ticket: c.Keys.SignTicket(ticket, "star"), After: after, Pinned: true}
+				refusal := c.Decide(&edge.Join{Request: &request}, lagging).Refusal
+				if refusal != nil && refusal.Code != wire.CodeUnavailable {
+					t.Errorf("jump %d, state %v, cursor %v: got refusal %+v, expected none or a retry", jump, state, after, refusal)
+				}
+			}
+		}
+	}
+}
+
+func TestResumeWithoutACursorDoesNotEnterTheShowAfterAJump(t *testing.T) {
+	ended := wire.Status{State: wire.StateEnded, Broadcast: liveStatus.Broadcast, LastSequence: 2<<32 | 19}
+	later := liveStatus
+	later.Broadcast.Epoch, later.Show = 100_003, 3
+	c := newTestCore(t)
+	v, _ := c.join(c.newResume("star", "low"))
+	c.Table.Acquire("star").RecordEndedShow(ended)
+	request := wire.WatchRequest{Stream: "star", Ticket: v.records[0].Ticket, Pinned: true}
+	if refusal := c.Decide(&edge.Join{Request: &request}, later).Refusal; refusal == nil || refusal.Code != wire.CodeEnded {
+		t.Errorf("got refusal %+v, expected the end", refusal)
 	}
 }

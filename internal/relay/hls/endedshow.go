@@ -16,15 +16,10 @@ type endedSink struct{ *feed }
 // HandleStatus implements live.Sink.
 func (endedSink) HandleStatus(wire.Status) {}
 
-// beganBy reports whether the session is known to have begun in epoch or before it.
-func (c claim) beganBy(epoch uint32) bool {
-	return c.epoch != 0 && epoch != 0 && int16(uint16(epoch)-c.epoch) >= 0
-}
-
 // acquireSessionFeed is acquireFeed for a session with c. It needs Server.mutex.
 func (s *Server) acquireSessionFeed(stream string, c claim, now instant) *feed {
 	ended := s.Table.PeekEndedShow(stream)
-	if !c.beganBy(ended.Broadcast.Epoch) {
+	if ended.Broadcast.Epoch == 0 || !s.findStartEpoch(stream, c, &snapshot{}).isAtMost(ended.Broadcast.Epoch) {
 		return s.acquireFeed(stream, now)
 	}
 	f := s.endedFeedsByStream[stream]
@@ -40,9 +35,8 @@ func (s *Server) acquireSessionFeed(stream string, c claim, now instant) *feed {
 
 // needsEndedShow reports whether e's session was given a later show's feed before this relay had heard of its own.
 func (s *Server) needsEndedShow(e *exchange) bool {
-	current := e.session
-	if e.isCDN || current.feed.isOfEndedShow || !current.precedesShow(e.waitsFor) {
+	if e.isCDN || e.session.feed.isOfEndedShow || !e.precedesShow() {
 		return false
 	}
-	return current.claim.beganBy(s.Table.PeekEndedShow(e.stream).Broadcast.Epoch)
+	return e.start.isAtMost(s.Table.PeekEndedShow(e.stream).Broadcast.Epoch)
 }

@@ -47,6 +47,7 @@ type exchange struct {
 	// While there is no answer, call answer again when waitsFor is replaced or at deadline.
 	waitsFor *snapshot
 	deadline instant
+	start    startEpoch // see updateStartEpoch
 }
 
 // begin returns the answer to r, or nil if e must wait.
@@ -92,11 +93,14 @@ func (s *Server) begin(e *exchange, r request, isHead bool, now instant) *respon
 // answer returns nil if e must wait.
 func (s *Server) answer(e *exchange, now instant) (answer *response) {
 	e.waitsFor = e.session.feed.current.Load()
+	s.updateStartEpoch(e)
 	switch {
+	case s.mayLagSession(e):
+		answer = e.awaitStatus(now)
 	case e.needsSuccessor() || s.needsEndedShow(e):
 		s.discardSession(e.session)
 		return s.begin(e, e.request, e.isHead, now)
-	case e.waitsFor.isExpired || e.session.precedesShow(e.waitsFor):
+	case e.waitsFor.isExpired || e.precedesShow():
 		if e.kind != resourcePlaylist || e.isCDN {
 			answer = showEndedResponse
 		} else if e.session.hasListed.Load() {

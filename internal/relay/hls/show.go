@@ -3,16 +3,12 @@ package hls
 import (
 	"slices"
 
-	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/media/playlist"
 	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
 // A feed, a viewer's session and a CDN's URL each belong to one show of their stream.
-
-// maxEpochLead is how far a ticket's epoch may be ahead of a relay's status. A ticket has only its low bits.
-const maxEpochLead = 32 * auth.EpochRangeSize
 
 // maxAnchorCount bounds ladderHistory, since a broadcaster chooses its renditions' names.
 const maxAnchorCount = 256
@@ -59,36 +55,29 @@ func (h *ladderHistory) recordLadders(status *wire.Status, previousEpoch uint32)
 	}
 }
 
-// beganBefore reports whether the session is known to have begun before epoch. Its own epoch is taken to be the highest
-// with the ticket's bits that is at most maxEpochLead above presentEpoch, which is 0 if that is not known.
-func (c claim) beganBefore(epoch, presentEpoch uint32) bool {
-	highest := presentEpoch + maxEpochLead
-	return c.epoch != 0 && presentEpoch != 0 && epoch <= highest && uint32(uint16(highest)-c.epoch) > highest-epoch
-}
-
-// precedesShow reports whether a session that is new here is known to have begun before the show of version.
-func (s *session) precedesShow(version *snapshot) bool {
-	status := &version.status
+// precedesShow reports whether e's session is new here, and is known to have begun before the show of its feed.
+func (e *exchange) precedesShow() bool {
+	status := &e.waitsFor.status
 	hasReplacedShow := status.Previous.Epoch != 0 && status.Previous.Epoch < status.Show // whose viewers continue
-	if hasReplacedShow || s.hasListed.Load() || s.fetchedAt.Load() != 0 {
+	if hasReplacedShow || e.session.hasBeenServed() {
 		return false
 	}
-	if index := s.findShowEnd(version); index >= 0 && index < len(version.showEnds)-1 { // a status off air names no show
+	if index := e.findShowEnd(); index >= 0 && index < len(e.waitsFor.showEnds)-1 { // a status off air names no show
 		return true
 	}
-	return status.Show != 0 && s.claim.beganBefore(status.Show, status.Broadcast.Epoch)
+	return status.Show != 0 && e.start.isAtMost(status.Show-1)
 }
 
-// findShowEnd returns the index in version.showEnds of the first that is not before the session's start, or -1.
-func (s *session) findShowEnd(version *snapshot) int {
-	return slices.IndexFunc(version.showEnds, func(end wire.ShowEnd) bool {
-		return s.claim.beganBefore(end.LastSequence.Epoch()+1, version.status.Broadcast.Epoch)
+// findShowEnd returns the index in the feed's showEnds of the first that is not before the session's start, or -1.
+func (e *exchange) findShowEnd() int {
+	return slices.IndexFunc(e.waitsFor.showEnds, func(end wire.ShowEnd) bool {
+		return e.start.isAtMost(end.LastSequence.Epoch())
 	})
 }
 
 // answerMissedEnd returns the final playlist of a show of which this relay has no segment. It lists the last ones as gaps.
 func (e *exchange) answerMissedEnd() *response {
-	c, index := e.session.claim, e.session.findShowEnd(e.waitsFor)
+	c, index := e.session.claim, e.findShowEnd()
 	if index < 0 || !c.canFailOver { // a basic player may not know EXT-X-GAP
 		return emptyFinalPlaylistResponse
 	}
@@ -111,6 +100,9 @@ func (e *exchange) needsSuccessor() bool {
 	if successor == nil || e.isCDN {
 		return successor != nil
 	}
-	isOfShow := e.session.hasListed.Load() || e.session.claim.beganBy(e.waitsFor.status.Broadcast.Epoch)
+	if e.start.epoch == successor.Broadcast.Epoch && e.start.epoch > e.waitsFor.status.Broadcast.Epoch {
+		return true // the session came here before the status of its epoch
+	}
+	isOfShow := e.session.hasListed.Load() || e.start.isAtMost(e.waitsFor.status.Broadcast.Epoch)
 	return e.kind != resourceMedia && (!isOfShow || !isLaterShow(successor, &e.waitsFor.status))
 }
