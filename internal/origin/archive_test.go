@@ -370,6 +370,36 @@ func TestRetentionInTheArchiveSparesAClip(t *testing.T) {
 	waitUntil(t, "the released clip is removed", func() bool { return s.countArchivedCopies(65) == 0 })
 }
 
+func TestClipKeepsTheEndOfItsBroadcastWhenBothDisksAreLost(t *testing.T) {
+	s := newArchivedShard(t, time.Second)
+	clip := segment.Span{First: segment.NewSequence(1, 5), Last: segment.NewSequence(1, 6)}
+	clips := []topology.Recording{{Show: 1, Span: clip}}
+	s.setOrders(2, topology.Deletion{Orders: &topology.RecordingOrders{Clips: clips}})
+	s.storeSegments("shop", 0, 64)
+	s.waitUntilFreed(63)
+	s.failOperation("put") // so that the last segments and the end are due together
+	hasEnded := func(hall *archivedHall) bool {
+		listing, err := hall.dialHistory().ListBroadcasts(t.Context(), "shop", 0)
+		return err == nil && len(listing.Broadcasts) == 1 && listing.Broadcasts[0].Ended
+	}
+	for _, hall := range []*archivedHall{s.a, s.b} {
+		broadcast := hall.dialIngest().open("shop", 1, wire.OpenAccepted, setResume)
+		broadcast.storeSegments(64, 70)
+		broadcast.Send(wire.Close{ID: broadcast.id, Ended: true})
+		waitUntil(t, "the hall has stored the end", func() bool { return hasEnded(hall) })
+	}
+	s.bucket.SetHook(nil)
+	s.waitUntilFreed(69)
+	waitUntil(t, "the expired object is removed", func() bool { return s.countArchivedCopies(69) == 0 })
+
+	s.a.Stop()
+	s.b.Stop()
+	s.a, s.b = s.startNewHall("a"), s.startNewHall("b")
+	for _, hall := range []*archivedHall{s.a, s.b} {
+		waitUntil(t, "hall "+hall.name+" lists the clip's broadcast as ended", func() bool { return hasEnded(hall) })
+	}
+}
+
 func TestPowerLossesAndStorageFailuresLoseNoSegment(t *testing.T) {
 	s, random := newArchivedShard(t, 0), rand.New(rand.NewPCG(1, 2))
 	var operationCount atomic.Uint64

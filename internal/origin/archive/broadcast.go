@@ -198,7 +198,8 @@ func (a *Archive) readSegments(
 }
 
 // readSmallRecords returns those of b that the catalog lacks, and those without which segments would not replay once
-// the objects before them have expired: the metadata, and the timeline's entries that place them.
+// the objects before them have expired: the metadata, and the timeline's entries that place them. The
+// first copy of an end record is never in an object with segments.
 func (a *Archive) readSmallRecords(b broadcast, segments []store.Entry) (records []*store.Record, err error) {
 	view, contextRanges := a.GetView(), []store.Range{b.getMetadataRange()}
 	if len(segments) > 0 {
@@ -223,16 +224,20 @@ func (a *Archive) readSmallRecords(b broadcast, segments []store.Entry) (records
 	if err != nil {
 		return nil, err
 	}
-	isRead, size := map[store.Key]bool{}, 0
+	isOmitted, size := map[store.Key]bool{}, 0
+	for _, listed := range unarchived {
+		// An object with segments expires with them, and one without lasts as long as any clip of its epoch.
+		isOmitted[listed.Key] = len(segments) > 0 && isEndRecord(listed.Key.Sequence)
+	}
 	for _, listed := range append(entries, unarchived...) {
 		isFinal := listed.IsArchived || !a.Log.IsUnverified(listed)
-		if isRead[listed.Key] || !isFinal || size >= maxSmallRecordSize {
+		if isOmitted[listed.Key] || !isFinal || size >= maxSmallRecordSize {
 			continue
 		}
 		record, err := view.Read(listed)
 		if err == nil {
 			records, size = append(records, record), size+record.Size()
-			isRead[listed.Key] = true
+			isOmitted[listed.Key] = true // from here on
 		} else if !errors.Is(err, store.ErrDamaged) && !errors.Is(err, store.ErrExpired) {
 			return nil, err
 		}

@@ -135,6 +135,12 @@ func isSegment(stream string, sequence uint64) bool {
 
 func isMetadata(sequence uint64) bool { return uint32(sequence) > history.MaxSegmentIndex }
 
+// isEndRecord reports whether sequence is of the metadata that is written when its broadcast ends.
+func isEndRecord(sequence uint64) bool {
+	index := uint32(sequence)
+	return index == history.EndIndex || index == history.TerminationIndex || index == history.LastUnackedIndex
+}
+
 func appendTable(buffer []byte, records []*store.Record) []byte {
 	start := len(buffer)
 	for _, record := range records {
