@@ -13,7 +13,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/vokalo-live/vokalo/internal/config"
 	"github.com/vokalo-live/vokalo/internal/origin"
 	"github.com/vokalo-live/vokalo/internal/origin/archive/archivetest"
 	"github.com/vokalo-live/vokalo/internal/origin/origintest"
@@ -40,17 +39,21 @@ type archiveRound struct {
 	p50, p99   time.Duration
 	uploadRate float64 // bytes per second of both halls
 	lag        time.Duration
+	resources  string
 }
 
 // reportArchive runs archiveLoad times what a link of linkMbps admits into both halls of a shard, alternately without
 // and with an archive. The storage keeps its data in storageParent.
 func (b *benchmark) reportArchive(linkMbps float64, storageParent string) error {
+	if b.archiveRoundCount < 1 {
+		return fmt.Errorf("-rounds is %d, expected at least 1", b.archiveRoundCount)
+	}
 	rate := archiveLoad * admittedShare * linkMbps * 1e6 / 8
 	fmt.Printf("%.0f MB/s into each hall: %.1f times what a link of %.0f Mbit/s admits\n",
 		rate/1e6, archiveLoad, linkMbps)
 	var plainP99s, archivedP99s []float64
 	var failures []error
-	for range roundCount {
+	for range b.archiveRoundCount {
 		directory, err := os.MkdirTemp(storageParent, "vokalo-bench-storage-")
 		if err != nil {
 			return err
@@ -64,7 +67,7 @@ func (b *benchmark) reportArchive(linkMbps float64, storageParent string) error 
 		plain, err := b.runArchiveRound(rate, nil)
 		var archived archiveRound
 		if err = errors.Join(err, starter.Wait()); err == nil {
-			archived, err = b.runArchiveRound(rate, &server.Settings)
+			archived, err = b.runArchiveRound(rate, server)
 		}
 		if server != nil {
 			server.Stop()
@@ -75,6 +78,7 @@ func (b *benchmark) reportArchive(linkMbps float64, storageParent string) error 
 		fmt.Printf("ack p50/p99 %d/%d ms alone, ", plain.p50.Milliseconds(), plain.p99.Milliseconds())
 		fmt.Printf("%d/%d ms with the archive, which took %.0f MB/s and ended %.1f s behind\n",
 			archived.p50.Milliseconds(), archived.p99.Milliseconds(), archived.uploadRate/1e6, archived.lag.Seconds())
+		fmt.Printf("  alone: %s\n  with the archive: %s\n", plain.resources, archived.resources)
 		plainP99s, archivedP99s = append(plainP99s, plain.p99.Seconds()), append(archivedP99s, archived.p99.Seconds())
 		if archived.lag > localRetention+maxLagGrowth {
 			failures = append(failures, fmt.Errorf("the archive fell %v behind", archived.lag))
@@ -87,8 +91,8 @@ func (b *benchmark) reportArchive(linkMbps float64, storageParent string) error 
 	return errors.Join(failures...)
 }
 
-// runArchiveRound runs without an archive if settings is nil.
-func (b *benchmark) runArchiveRound(rate float64, settings *config.Archive) (round archiveRound, err error) {
+// runArchiveRound runs without an archive if server is nil.
+func (b *benchmark) runArchiveRound(rate float64, server *archivetest.Server) (round archiveRound, err error) {
 	path := filepath.Join(b.directory, "shard")
 	defer os.RemoveAll(path)
 	shard := origintest.NewShard(b.keys)
@@ -108,11 +112,11 @@ func (b *benchmark) runArchiveRound(rate float64, settings *config.Archive) (rou
 			Node:       topology.Node{IngressRate: ingressRate, EgressRate: ingressRate / archiveLoad},
 			FileSystem: disk, Registerer: registries[len(registries)-1],
 		}
-		if settings == nil {
+		if server == nil {
 			options.Store.RetainFor = localRetention
 		} else {
 			options.Archive = &origin.ArchiveOptions{
-				Settings: *settings, FileSystem: catalogDisk, GetAnswerTime: time.Now,
+				Settings: server.Settings, FileSystem: catalogDisk, GetAnswerTime: time.Now,
 			}
 			options.Archive.Settings.LocalRetention = localRetention
 		}
@@ -137,9 +141,18 @@ func (b *benchmark) runArchiveRound(rate float64, settings *config.Archive) (rou
 	const uploadedName = "vokalo_origin_archive_uploaded_bytes_total"
 	time.Sleep(archiveWarmUp)
 	start, uploadedBefore := time.Now(), readMetrics(registries, uploadedName)
+	storageProcessID := 0
+	if server != nil {
+		storageProcessID = server.Command.Process.Pid
+	}
+	usageBefore := readUsage(path, storageProcessID)
 	if err := loads.Wait(); err != nil {
 		return round, err
 	}
+	round.resources = fmt.Sprintf("%s; most repaired records %.0f, lowest paced rate %.0f MB/s",
+		readUsage(path, storageProcessID).formatSince(usageBefore),
+		slices.Max(readMetrics(registries, "vokalo_origin_repaired_records_total")),
+		slices.Min(readMetrics(registries, "vokalo_origin_replay_limit_bytes_per_second"))/1e6)
 	for index, uploaded := range readMetrics(registries, uploadedName) {
 		round.uploadRate += (uploaded - uploadedBefore[index]) / time.Since(start).Seconds()
 	}

@@ -39,8 +39,9 @@ type benchmark struct {
 	keys      origintest.Keys
 	segments  []segmentTemplate
 
-	linkMbps      float64
-	storageParent string
+	linkMbps          float64
+	storageParent     string
+	archiveRoundCount int
 }
 
 func main() {
@@ -49,6 +50,7 @@ func main() {
 		"the measurements to run, also archive; latency needs ingest or -rate")
 	b := &benchmark{}
 	flag.Float64Var(&b.linkMbps, "link-mbps", 2500, "for archive: the shard's link")
+	flag.IntVar(&b.archiveRoundCount, "rounds", roundCount, "for archive: the number of rounds, from 1")
 	flag.StringVar(&b.storageParent, "storage-directory", "/dev/shm",
 		"for archive: a directory of SeaweedFS, off the disk under test")
 	rate := flag.Float64("rate", 0, "ingest rate in MB/s that the latency load is a share of, in place of the measured one")
