@@ -44,6 +44,7 @@ type Store interface {
 	NeedsComparison(listed store.Entry) bool
 	MarkVerified() error
 	IsSpaceExhausted() bool
+	GetActivity() store.Activity
 }
 
 // Options configures a Repairer.

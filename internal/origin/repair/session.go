@@ -17,7 +17,11 @@ const (
 	maxFetchRecords = 48
 	// minRecordWeight bounds the number of small records, which share the store's queue with live ingest.
 	minRecordWeight = 8 << 10
+	// maxQueueShare of the store's write queue pauses fetching, so that no copy makes the store refuse a live segment.
+	maxQueueShare = 0.5
 )
+
+var errRetried = errors.New("the record will be fetched again")
 
 // getFetchRecordCount returns how many records of recordSize take fetchDuration at rate. A
 // recordSize of 0 means unknown.
@@ -102,6 +106,13 @@ func (t *copyTask) start(ranges []store.Range, selectKeys keySelector) {
 	t.ranges, t.selectKeys, t.recordLimit, t.largestSize = ranges, selectKeys, 0, 0
 }
 
+// retry selects key once more, after the other ranges.
+func (t *copyTask) retry(key store.Key) {
+	keys := key.Range()
+	keys.Digest = 1 // visitMissing then also selects a record that was fetched for a comparison
+	t.ranges = append(t.ranges, keys)
+}
+
 func (t *copyTask) isDone() bool { return len(t.ranges) == 0 && t.unsyncedCount.Load() == 0 }
 
 // StartSession replaces the previous session, which must have been closed.
@@ -179,7 +190,7 @@ func (s *Session) planPoll(now time.Time) Request {
 func (s *Session) planFetch(task *copyTask, now time.Time) (Request, error) {
 	r := s.repairer
 	freeBytes := maxUnsyncedBytes - r.unsyncedBytes.Load()
-	if len(task.ranges) == 0 || freeBytes < maxUnsyncedBytes/2 {
+	if len(task.ranges) == 0 || freeBytes < maxUnsyncedBytes/2 || r.Store.GetActivity().QueueShare >= maxQueueShare {
 		return Request{}, nil
 	}
 	rate := min(r.Budget.GetSpareRate(now), r.Pacer.GetRate(now, history.ClassRepair))
@@ -240,7 +251,10 @@ func (s *Session) HandleRecord(record *store.Record, now time.Time) {
 		task.unsyncedCount.Add(-1)
 		s.peer.Wake()
 	}
-	if err := r.Store.Append(record, complete); err != nil {
+	if err := r.Store.Append(record, complete); errors.Is(err, store.ErrBusy) {
+		task.retry(record.Key())
+		complete(errRetried)
+	} else if err != nil {
 		complete(err)
 	}
 }
@@ -250,6 +264,7 @@ func (s *Session) recordResult(record *store.Record, err error) {
 	case err == nil:
 		r.repairedCount.Add(1)
 		r.OnRepaired(record)
+	case errors.Is(err, errRetried):
 	case errors.Is(err, store.ErrExpired): // deleted since it was requested
 	case errors.Is(err, store.ErrConflict):
 		// A broadcaster sent the halls different bytes. Neither copy was acknowledged.
