@@ -96,12 +96,14 @@ func (c *copyTest) answerRequests() (fetchedCount int) {
 		case request.Kind == RequestInventory && c.isPaged:
 			c.session.HandleInventory(nil, c.now)
 		case request.Kind == RequestInventory:
-			c.session.HandleInventory([]store.Range{{Stream: store.HashStream("shop"), First: 1, Last: recordCount}}, c.now)
+			keys := store.Range{Stream: store.HashStream("shop"), First: 1, Last: recordCount}
+			c.session.HandleInventory([]store.Range{keys}, c.now)
 			c.isPaged = true
 		}
 		for _, keys := range request.Ranges {
 			for sequence := keys.First; sequence <= keys.Last; sequence++ {
-				c.session.HandleRecord(&store.Record{Stream: "shop", Sequence: sequence, Header: []byte("header")}, c.now)
+				record := &store.Record{Stream: "shop", Sequence: sequence, Header: []byte("header")}
+				c.session.HandleRecord(record, c.now)
 				fetchedCount++
 			}
 		}
@@ -111,7 +113,8 @@ func (c *copyTest) answerRequests() (fetchedCount int) {
 func (c *copyTest) requireCaughtUp() {
 	c.Helper()
 	if r := c.session.repairer; !r.HasCaughtUp() || r.GetRepairedCount() != recordCount {
-		c.Errorf("HasCaughtUp is %t with %d records, expected true with %d", r.HasCaughtUp(), r.GetRepairedCount(), recordCount)
+		c.Errorf("HasCaughtUp is %t with %d records, expected true with %d",
+			r.HasCaughtUp(), r.GetRepairedCount(), recordCount)
 	}
 }
 

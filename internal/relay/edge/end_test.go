@@ -66,13 +66,17 @@ func TestResumeAtALaggingRelayIsNotEndedAfterTheEpochHasJumped(t *testing.T) {
 			lagging := liveStatus
 			lagging.State, lagging.Broadcast.Epoch, lagging.Show = state, 100_002, 100_002
 			laterEpoch := lagging.Broadcast.Epoch + jump
-			for after, age := range map[segment.Sequence]time.Duration{0: 0, segment.NewSequence(laterEpoch, 5): time.Minute} {
+			ticketAges := map[segment.Sequence]time.Duration{0: 0, segment.NewSequence(laterEpoch, 5): time.Minute}
+			for after, age := range ticketAges {
 				c := newTestCore(t)
-				ticket := auth.Ticket{Kind: auth.TicketResume, NotBefore: c.Table.Now().Add(-age), Epoch: uint16(laterEpoch)}
-				request := wire.WatchRequest{Stream: "star", Ticket: c.Keys.SignTicket(ticket, "star"), After: after, Pinned: true}
+				issuedAt := c.Table.Now().Add(-age)
+				ticket := auth.Ticket{Kind: auth.TicketResume, NotBefore: issuedAt, Epoch: uint16(laterEpoch)}
+				request := wire.WatchRequest{Stream: "star", After: after, Pinned: true}
+				request.Ticket = c.Keys.SignTicket(ticket, "star")
 				refusal := c.Decide(&edge.Join{Request: &request}, lagging).Refusal
 				if refusal != nil && refusal.Code != wire.CodeUnavailable {
-					t.Errorf("jump %d, state %v, cursor %v: got refusal %+v, expected none or a retry", jump, state, after, refusal)
+					t.Errorf("jump %d, state %v, cursor %v: got refusal %+v, expected none or a retry",
+						jump, state, after, refusal)
 				}
 			}
 		}
@@ -87,7 +91,8 @@ func TestResumeWithoutACursorDoesNotEnterTheShowAfterAJump(t *testing.T) {
 	v, _ := c.join(c.newResume("star", "low"))
 	c.Table.Acquire("star").RecordEndedShow(ended)
 	request := wire.WatchRequest{Stream: "star", Ticket: v.records[0].Ticket, Pinned: true}
-	if refusal := c.Decide(&edge.Join{Request: &request}, later).Refusal; refusal == nil || refusal.Code != wire.CodeEnded {
+	refusal := c.Decide(&edge.Join{Request: &request}, later).Refusal
+	if refusal == nil || refusal.Code != wire.CodeEnded {
 		t.Errorf("got refusal %+v, expected the end", refusal)
 	}
 }
