@@ -1,5 +1,5 @@
 #!/bin/sh
-# Example provider command for Amazon EC2. docs/guides/scaling.md describes the protocol.
+# Example provider command for Amazon EC2. docs/reference/provider.md describes the protocol.
 #
 #   provider-ec2.sh CLUSTER TEMPLATE[,TEMPLATE...] v1 launch|launch-batch|list|terminate [ID...]
 #

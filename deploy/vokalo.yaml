@@ -125,7 +125,7 @@ directory:
     #node_mbps: 5000
     #command: [/etc/vokalo/provider-ec2.sh, production, vokalo-relay]
     #batch_size: 40
-  # Receivers of stream events; see docs/guides/operations.md. A secret has at least 16 bytes.
+  # Receivers of stream events; see docs/guides/webhooks.md. A secret has at least 16 bytes.
   #webhooks:
     #- url: https://shop.example.com/hooks/vokalo
     #  secret: replace-with-a-random-secret

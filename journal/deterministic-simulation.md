@@ -156,3 +156,7 @@ On one commit between these changes, seed 100 failed `recovery_has_a_budget`: 11
 | 2795, `drain_incomplete` | A drain steered an HLS player to another holder while its broadcast was interrupted. That holder sent no playlist for 15 s, probably for lack of any segment, and the session ended. The player's record still named the drained relay |
 | 3473, `unmarked_gap` | An HLS player lost all three holders at a takeover, loaded `index.m3u8` again, and saw no mark before the new epoch. By inference that segment was first in its playlist, where only `EXT-X-DISCONTINUITY-SEQUENCE` shows the change. The scenario's player reads only the segments' tags |
 | 3989, `backlog_is_stored` | An operator's deletion stopped a broadcaster that was resending. `checkLoss` means to allow that, but ran 3 ms before the deletion was confirmed |
+
+## Series of earlier commits
+
+All of seeds 0 to 9,999 last passed at 53c8838, which had no shared links. 3 of 1,660 seeds without shared links failed on 822aed9, and 2 of 96 with them on 567d779.

@@ -103,3 +103,19 @@ The first two columns repeat the 1 s cut of each scenario.
 - `limitCursor` can discard a cursor when two parents are late by chance. That is the suspected cause of the misses in `starved`.
 - The whole scenario became worse. In the run with 956 misses, a second wave of subscriptions and late links began 6 s after the cut had ended.
   Failback is the suspect; it was not traced.
+
+## Scenario results of earlier commits
+
+On virtual machines with 8 AMD EPYC cores, with `vokalo simulate scenarios/NAME.yaml`. The runs on three machines used `--hosts` and `--batch-interval 10ms`.
+
+| Scenario | Machines | Result |
+| --- | --- | --- |
+| `push-surge`, seeds 501 to 503 | 1, with 12 cores | Passes, with reach 0.951 to 0.967 at the peak. [The journal](site-shortage.md#the-sweep) has other rates of the link |
+| `site-uplink`, three seeds | 1 | [Passes](../docs/performance.md#scenarios) |
+| `seller-surge`, seeds 1203 to 1205 | 3 | Passes, with reach 0.994 and an ack p99 of 0.36 to 0.38 s. Earlier builds missed 2 to 6,803 segments on such machines |
+| `origin-overload`, seeds 109 to 111 | 3 | Passes, with reach 0.994 and an ack p99 of 0.26 to 0.42 s. 65% of the demanded segments are acknowledged; the other sellers are queued |
+
+`swipe-feed` passes on seeds 505 to 507, on 16 cores, with a reach of 0.904 to 0.908. It takes 0.36 to 0.37 site bits for each delivered bit, and a perfect regional tree 0.30.
+With 12 regions and no limit on the site's link, that is 0.57 against 0.51. It can fail on 12 cores or fewer, or on a busy host. [The journal](regional-copies.md#passing-swipe-feed) has every run.
+
+The recovery times in this file were measured before backlogs were [paced to their end](paced-backlog.md).

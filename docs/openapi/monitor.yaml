@@ -2,7 +2,7 @@ openapi: 3.1.0
 info:
   title: Vokalo monitor API
   version: '1'
-  description: Every node serves it on monitor_listen, without authentication. See docs/guides/operations.md.
+  description: Every node serves it on monitor_listen, without authentication. See docs/reference/metrics.md.
 servers: [{url: 'http://127.0.0.1:7402'}]
 security: []
 paths:

@@ -187,7 +187,7 @@ paths:
     get:
       operationId: getCdnListing
       summary: List recent segments for native players at a CDN
-      description: See docs/guides/cdn.md.
+      description: See docs/internals/cdn.md.
       responses:
         '200':
           description: Success
@@ -345,7 +345,7 @@ paths:
     get:
       operationId: listBroadcasts
       summary: List the newest 100 stored epochs
-      description: See docs/guides/recordings.md.
+      description: See docs/reference/replay.md.
       x-scopes: [replay]
       security: [{bearer: []}, {query: []}]
       parameters: [{name: highest_epoch, in: query, schema: {type: integer}}]
@@ -816,7 +816,7 @@ paths:
     post:
       operationId: postVideo
       summary: Publish fragmented MP4
-      description: See docs/guides/video.md.
+      description: See docs/reference/encoders.md.
       x-scopes: [publish]
       security: [{bearer: []}, {query: []}]
       parameters:
@@ -833,7 +833,7 @@ paths:
     put:
       operationId: putVideo
       summary: Publish fragmented MP4
-      description: See docs/guides/video.md.
+      description: See docs/reference/encoders.md.
       x-scopes: [publish]
       security: [{bearer: []}, {query: []}]
       parameters:
@@ -852,7 +852,7 @@ paths:
     post:
       operationId: publishByWhip
       summary: Publish by WHIP
-      description: See docs/guides/whip.md.
+      description: See docs/reference/encoders.md.
       x-scopes: [publish]
       security: [{bearer: []}, {query: []}]
       parameters:

@@ -1,5 +1,5 @@
 // Package auth creates and loads a cluster's keys, and signs and verifies its
-// certificates, tokens, grants and tickets. docs/guides/access.md says who holds what.
+// certificates, tokens, grants and tickets. docs/reference/keys.md says who holds what.
 package auth
 
 import (

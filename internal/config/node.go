@@ -58,7 +58,7 @@ type Relay struct {
 	RTMPListen           string        `yaml:"rtmp_listen,omitempty" help:"listener for stock encoders, on owned relays only (default: off)"`
 	RTMPSListen          string        `yaml:"rtmps_listen,omitempty" help:"the same with the TLS certificate (default: off)"`
 	SRTListen            string        `yaml:"srt_listen,omitempty" help:"UDP listener for SRT encoders, on owned relays only (default: off)"`
-	SRTPassphrase        string        `yaml:"srt_passphrase,omitempty"` // see docs/guides/video.md
+	SRTPassphrase        string        `yaml:"srt_passphrase,omitempty"` // see docs/reference/encoders.md
 	WHIPListen           string        `yaml:"whip_listen,omitempty" help:"UDP and TCP listener for the media of WHIP senders, on owned relays only (default: off)"`
 	WHIPHosts            []string      `yaml:"whip_hosts,omitempty" help:"IP addresses or names at which senders reach that listener (default: the host of public_url)"`
 	StopWindow           time.Duration `yaml:"stop_window,omitempty" help:"how long viewers wait for a stock encoder that has stopped cleanly, up to 25s (default 10s)"`

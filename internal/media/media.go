@@ -1,6 +1,6 @@
 // Package media turns H.264, AAC and Opus samples into the chunks of an fmp4
 // broadcast, and takes the resulting payloads apart again. It never decodes or
-// transcodes, and reads no clock. docs/guides/video.md describes the payload format.
+// transcodes, and reads no clock. docs/reference/payload-format.md describes the payload format.
 package media
 
 import (

@@ -3,7 +3,7 @@ package topology
 import "slices"
 
 // Trust lists the credentials that the cluster has withdrawn. The directory commits it, and every node applies it with
-// its next view. It is immutable. See docs/guides/access.md.
+// its next view. It is immutable. See docs/reference/keys.md.
 type Trust struct {
 	// Generation numbers the ticket key, and rises with every withdrawal of a certificate. From generation 1 on, nodes
 	// refuse the certificates that all nodes of a role shared in earlier releases.

@@ -6,7 +6,7 @@ const (
 	HealthPath  = "/v1/health"
 )
 
-// Entries is the body of EntriesPath. See docs/guides/discovery.md.
+// Entries is the body of EntriesPath. See docs/reference/viewer-protocol.md.
 type Entries struct {
 	// Region is that of the relay that answered.
 	Region string `json:"region"`

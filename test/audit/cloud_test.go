@@ -12,7 +12,7 @@ import (
 
 const cloudBootDuration = 10 * time.Second
 
-// cloudProvider is the HTTP provider of docs/guides/scaling.md. Its instances are processes on loopback.
+// cloudProvider is the HTTP provider of docs/reference/provider.md. Its instances are processes on loopback.
 type cloudProvider struct {
 	*cluster
 	keyDirectory string

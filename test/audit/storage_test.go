@@ -26,7 +26,7 @@ func formatLabel(stream string, sequence uint64) string {
 	return fmt.Sprintf("AUDIT %s %d ", stream, sequence)
 }
 
-// addShard follows docs/internals/growth.md.
+// addShard follows docs/guides/maintenance.md.
 func (c *cluster) addShard(shard int) {
 	var adminURLs []string
 	for _, replica := range c.replicas {

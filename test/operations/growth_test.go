@@ -34,7 +34,7 @@ func startGrowableCluster(t *testing.T) operator {
 	}), t}
 }
 
-// addShard follows docs/internals/growth.md.
+// addShard follows docs/guides/maintenance.md.
 func addShard(ctx context.Context, c *cluster.Cluster) error {
 	_, err := c.Admin.GrowShards(ctx, c.Scenario.Topology.Origins.Shards)
 	for _, node := range c.ListNodes() {

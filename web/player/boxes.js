@@ -1,4 +1,4 @@
-// Reads and edits the few MP4 boxes that the player needs. The layout is that of docs/guides/video.md.
+// Reads and edits the few MP4 boxes that the player needs. The layout is that of docs/reference/payload-format.md.
 
 /** @typedef {{id: number, time: number, text: string}} CueBox time is in seconds on the media's timeline */
 

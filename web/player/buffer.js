@@ -1,4 +1,5 @@
-// Appends the parts of fmp4 segments (docs/guides/video.md) to a MediaSource, on one timeline with no holes between segments.
+// Appends the parts of fmp4 segments (docs/reference/payload-format.md) to a MediaSource, on one timeline
+// with no holes between segments.
 
 import { parseCues, parsePayload } from "./boxes.js";
 

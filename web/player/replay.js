@@ -1,4 +1,4 @@
-// Plays a stored broadcast from its replay playlist (docs/guides/recordings.md), with seeking and cues.
+// Plays a stored broadcast from its replay playlist (docs/reference/replay.md), with seeking and cues.
 
 import { Answer } from "./body.js";
 import { findCodecs, findStartTime, parseCues, startsWithKeyframe } from "./boxes.js";

@@ -1,4 +1,4 @@
-// Reads the playlists of recordings (docs/guides/recordings.md).
+// Reads the playlists of recordings (docs/reference/replay.md).
 
 /**
  * @typedef {object} StoredSegment

@@ -18,7 +18,7 @@ import { SilenceRace } from "./silence.js";
 /**
  * @typedef {object} ViewerListener
  * @property {(status: Status) => void} onStatus
- * @property {(relay: string, cause: string) => void} onConnect cause is listed in docs/guides/player.md
+ * @property {(relay: string, cause: string) => void} onConnect cause is listed in docs/reference/player.md
  * @property {(broadcast: Broadcast) => string} onBroadcast returns why the broadcast cannot be played, or ""
  * @property {(part: Part, rendition: Rendition) => void} onPart
  *

@@ -1,4 +1,4 @@
-// Package webhook tells HTTP receivers when shows start, end and lose their input. See docs/guides/operations.md.
+// Package webhook tells HTTP receivers when shows start, end and lose their input. See docs/guides/webhooks.md.
 package webhook
 
 import (

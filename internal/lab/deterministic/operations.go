@@ -61,7 +61,7 @@ func (sim *simulation) isAddedLater(n *node) bool {
 	return n.tier == scenario.TierOrigin && n.description.Shard >= sim.getInitialShardCount()
 }
 
-// scheduleGrowth follows docs/internals/growth.md: the operator requests the shard, and then starts its origins.
+// scheduleGrowth follows docs/guides/maintenance.md: the operator requests the shard, and then starts its origins.
 func (sim *simulation) scheduleGrowth() {
 	sim.shardTable.Count = sim.getInitialShardCount()
 	if sim.options.Operations.AddShardAt == 0 {

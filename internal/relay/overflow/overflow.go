@@ -1,5 +1,5 @@
 // Package overflow sends viewers who would be queued to a CDN, and estimates how many are there. Such a viewer holds
-// nothing at any relay. Package hls serves the CDN's pulls. See docs/guides/cdn.md.
+// nothing at any relay. Package hls serves the CDN's pulls. See docs/internals/cdn.md.
 package overflow
 
 import (

@@ -1,6 +1,6 @@
 // Package replay serves stored broadcasts as MP4 files and VOD playlists. It
 // reads from a parent's cache or from whichever hall has a segment, and uses only
-// the part of the relay that live traffic has not reserved. See docs/guides/recordings.md.
+// the part of the relay that live traffic has not reserved. See docs/reference/replay.md.
 package replay
 
 import (

@@ -1,5 +1,5 @@
 // Package whip serves the WebRTC-HTTP ingestion protocol (RFC 9725), and the status of each session that a page needs
-// to follow a queue or a drain. docs/guides/whip.md describes both.
+// to follow a queue or a drain. docs/reference/encoders.md describes both.
 package whip
 
 import (

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A native publisher's end record ends its show at once (docs/guides/operations.md, "Shows"), and the webhook stream.ended says so.
+"""A native publisher's end record ends its show at once (docs/reference/terms.md, "Shows"), and the webhook stream.ended says so.
 
 Trigger: both halls are killed and started just after the gateway has confirmed the end and a viewer has received it. The origins
 report every 2 s, so several streams end in turn. CONTROL=1 waits 4 s before the kill."""

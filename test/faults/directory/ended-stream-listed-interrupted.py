@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A native publisher's end record ends its show at once (docs/guides/operations.md, "Shows"), so the admin API lists its stream as ended (OP10).
+"""A native publisher's end record ends its show at once (docs/reference/terms.md, "Shows"), so the admin API lists its stream as ended (OP10).
 
 Trigger: the gateway is cut off from the origins for 25 s, while several publishers reach their ends. With CONTROL=1 it is not."""
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A node that is cut off from the directory learns of a revocation from any node to which it has a link (docs/guides/access.md).
+"""A node that is cut off from the directory learns of a revocation from any node to which it has a link (docs/reference/keys.md).
 
 Trigger: central-2 is cut off from the directory, and every other node loses its disk. The restore is from a backup that predates
 two revocations. origin-b0 is then revoked. With CONTROL=1 the backup follows the two revocations."""

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """The CDN's source is draining, and a basic player keeps it from sealing. It has handed the stream over when the other source is
-killed. It is then the last source, so it must serve the CDN (HL13; docs/guides/cdn.md, "Draining a source").
+killed. It is then the last source, so it must serve the CDN (HL13; docs/internals/cdn.md, "Draining a source").
 
 The control kills the other source before the drain.
 """

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """The CDN's draining source has handed the stream over, and a basic player keeps it from sealing. The CDN refuses connections for
-2.5 s, as in a restart. Later the other source is killed, so the draining one must serve again (HL13; docs/guides/cdn.md, "Draining a source").
+2.5 s, as in a restart. Later the other source is killed, so the draining one must serve again (HL13; docs/internals/cdn.md, "Draining a source").
 
 The control leaves the CDN reachable.
 """

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """The CDN's source relay is drained while the encoder is absent for 5 s. The CDN's second source is healthy and idle,
-so the drain must finish (SC10, HL13, "Draining a source" in docs/guides/cdn.md).
+so the drain must finish (SC10, HL13, "Draining a source" in docs/internals/cdn.md).
 
 The control keeps the encoder.
 """

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """An encoder stops while its reopening for a higher bitrate waits for the directory, and connects to another relay. Its backlog
-must be added to the previous epoch (IN12; docs/guides/video.md), although one of its chunks exceeds 2 s of that epoch's bitrate.
+must be added to the previous epoch (IN12; docs/reference/encoders.md), although one of its chunks exceeds 2 s of that epoch's bitrate.
 
 The case passes if every picture of the first connection is stored. With CONTROL=1 the bitrate rises less.
 TRIGGER=picture also makes one picture that large.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A POST continues with a new moov box that has one more rendition, so its audio track has ID 3 instead of 2 (IN14; docs/guides/video.md,
+"""A POST continues with a new moov box that has one more rendition, so its audio track has ID 3 instead of 2 (IN14; docs/reference/encoders.md,
 "A change of ... renditions" and "What success means"). The answer 204 must mean that the audio is stored.
 
 CONTROL=1 gives the audio track ID 1 in both parts.

@@ -2,7 +2,7 @@
 """IN3: an RTMP encoder sends its last 7 s at once and stops, and another takes over. The bitrate rises within those 7 s.
 
 TRIGGER=resolution changes the resolution instead. CONTROL=1 waits 8 s before the takeover.
-The case passes if every picture of the first encoder is stored, as docs/guides/video.md states for an input that has ended.
+The case passes if every picture of the first encoder is stored, as docs/reference/encoders.md states for an input that has ended.
 """
 
 import os

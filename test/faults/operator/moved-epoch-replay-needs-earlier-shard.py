@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""An epoch must replay from its own shard while the group's earlier shard is down (OP5; in docs/internals/growth.md only a list needs both).
+"""An epoch must replay from its own shard while the group's earlier shard is down (OP5; in docs/internals/storage.md only a list needs both).
 
 With CONTROL=1 shard 0 keeps running.
 Usage: moved-epoch-replay-needs-earlier-shard.py PATH/TO/vokalo. Exits 1 if the bug is present, 0 if not, 2 if it could not run."""

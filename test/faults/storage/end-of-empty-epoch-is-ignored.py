@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""docs/guides/operations.md, "Shows": a native publisher's end record ends the show at once. PL8: the show's cue ends with it.
+"""docs/reference/terms.md, "Shows": a native publisher's end record ends the show at once. PL8: the show's cue ends with it.
 
 A seller reconnects under a new epoch and ends before its first chunk. The next show starts 6 s later. CONTROL=1 sends a chunk first.
 """
