@@ -5,7 +5,7 @@
 **How it showed, causes and fixes:**
 | Case | Cause | Fix |
 | --- | --- | --- |
-| `outages/drain-loses-rtmp-backlog.py` had 1,140 of 1,200 frames | [An RTMP broadcast starts at its admission](../../docs/guides/video.md#what-the-input-may-do), and the relay keeps 2 s until then. Pausing the halls for 3.8 s at the start gave the same count | It waits for the admission, and expects every frame since then: 1,200 unless the relay logs input that preceded it |
+| `outages/drain-loses-rtmp-backlog.py` had 1,140 of 1,200 frames | [An RTMP broadcast starts at its admission](../../docs/reference/encoders.md#timing), and the relay keeps 2 s until then. Pausing the halls for 3.8 s at the start gave the same count | It waits for the admission, and expects every frame since then: 1,200 unless the relay logs input that preceded it |
 | `outages/end-record-hides-backfill.py` could not run once | Unknown, since its output was not kept. It also assumed an admission within 3 s | It waits for the admission |
 | `ingest/rtmp-still-picture*.py` lacked 33 or 63 pictures | The same as in the first row. Pausing the directory for 3.6 s gave 63 | The encoder sends 1.7 s, and the rest once the gateway has accepted it. Every picture is still required |
 | `outages/backfill-under-faults.py`: "no backfill is running" | Only a gateway with at least four late broadcasters paces its resends. After the cut, most broadcasters resume elsewhere, and their backlog is stored within 3 s. As few as two of nine were paced. This needs no overload, but central relays that lack CPU also leave the broadcasters at their edge | `create_backlog` waits until a central relay has four. It cuts the site again, before the fault under test, if no backlog remains. Three other cases share it |
