@@ -86,7 +86,7 @@ Only the simulated players that stand for the browser player use the inline star
 | 8eafa927; 506 | 16 idle cores | 0.874 | 0.297, 0.97 | 0.86% | **Passed** |
 | The same; 2 | The same | 0.872 | 0.29, 1.01 | 0.69% | **Failed:** 326 joins took over 1 s, and 320 may |
 
-With seed 2, both void runs gathered 600 to 730 joins, and one hint of a shortage meant 5 minutes of gathering. Each hint now adds 5 s. `site-uplink` has not run with that.
+With seed 2, both void runs gathered 600 to 730 joins, and one hint of a shortage meant 5 minutes of gathering. Each hint then added 5 s, which [oscillated](bugs/gathering-oscillates.md).
 
 Seed 1 has no valid run of the last code. Of the joins over 1 s, over 70% are on the poor path, and two fifths are HLS without parts there. The hold for offline viewers still causes two fifths of the redirects or more.
 

@@ -112,3 +112,9 @@ One run each. Those of 0001eadc followed on the same machine.
 | `hot-region` | efa1db13, 8 | Passes, with reach 0.833 and 0.998 |
 | `push-surge`, seeds 502 and 503; seed 501 | efa1db13, 12; after b0d08db7, 10 | Passes |
 | `site-uplink` | About b0d08db7, 8 | Passes. An earlier run, of efa1db13, was void with 13% steal, and missed 51,505 segments |
+
+## `site-uplink` in the simulator
+
+With every client simulated, seed 300 meets every limit on reach, and fails by 25 missed segments at eadf337b. 0001eadc, which passed on real processes with three seeds, fails there by 14.
+The 20 examples in the report are all of the long tail, 6 to 7 s after the cut of 3 s. In the one that was traced, the seller's connection stayed silent until its gateway closed it, 3.2 s after the cut.
+That fits a retransmission timer that had doubled once more. The file has no paths, so the gathering of distant viewers does not act in it.
