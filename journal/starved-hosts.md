@@ -58,3 +58,23 @@ The third run's edges also had a queue of 450,000 viewers and 30,000 retrying se
 ## Not done
 
 `Source.isSteady` is already the health score of a link, and `route.isAvoided` is one stream's backoff after a refusal; [health-scores.md](health-scores.md#what-the-score-replaces) says why both stay.
+
+## Question: what takes a host's CPU?
+
+In the fifth full-size run the edge hosts lost 1.2 cores each while they used 0.9, and 1.6 while they used 3.1. The steal time of a host followed that of at most two others. So other tenants cause most of it.
+A third of a quiet host's busy time belonged to none of the run's processes. One machine cannot show either effect, so a probe without the product runs on 20 hosts each of 2, 4 and 8 cores:
+
+1. Does a smaller host keep a larger share of its cores, or does confining the work to fewer cores reduce the steal time?
+2. What does the tunnel between hosts cost for each datagram, and for each byte?
+
+**Steal time here is the delay of wake-ups, and no lack of cores.** The size of the host made no difference, and confining the work to half of the cores little.
+
+| Load on 8 cores, for 3 to 4 s | Median host: busy and stolen cores | The three worst hosts: stolen cores |
+| --- | --- | --- |
+| 16 threads that each wake 500 times a second | 1.0 and 0.15 | 1.9 to 3.5 |
+| 8 busy loops | 7.96 and 0.02 | 0.1 to 0.8 |
+| 6,000 datagrams of 3 KB a second, each way | 0.8 and 0.36 | 1.6 to 3.2 |
+| 1,500 datagrams of 12 KB | 0.4 and 0.1 | 1.7 to 3.0 |
+
+A virtual core that halts must wait for a physical one at its next wake-up, while one that keeps running keeps it. So the next question is whether an idle loop that polls removes the steal time under the
+real load. `full-scale-tenth.yaml` runs on 16 hosts, each of which changes between halting and polling every 8 s, so that it is its own control.

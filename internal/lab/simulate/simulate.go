@@ -257,6 +257,7 @@ func (r *run) runLoad(ctx context.Context) (map[string]linkCounters, error) {
 	defer cancel()
 	err := r.load.Wait(loadContext)
 	if err == nil {
+		r.addError(r.load.GetFailure())
 		// A host without clients has nothing to wait for but the time.
 		r.clock.waitUntil(ctx, r.Scenario.Duration()+r.load.getRemoteExitDelay())
 	}

@@ -33,6 +33,8 @@ type reply struct {
 	// OnAir lists the broadcasters that have just produced their first segment.
 	OnAir  []int   `json:",omitempty"`
 	Status *Status `json:",omitempty"`
+	// Failure is the generator's first error, such as a shortage of descriptors. The worker still saves its record.
+	Failure string `json:",omitempty"`
 }
 
 // ClientCounts are the clients that are attached to one relay.

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -27,6 +28,7 @@ type Pool struct {
 	mutex          sync.Mutex
 	onAir          ChannelSet
 	isFlushPending bool
+	failure        error
 }
 
 type workerProcess struct {
@@ -96,6 +98,12 @@ func (p *Pool) readReplies(worker *workerProcess, decoder *json.Decoder) {
 				worker.process.Process.Kill()
 			}
 			break
+		}
+		if message.Failure != "" {
+			p.mutex.Lock()
+			p.failure = cmp.Or(p.failure, errors.New(message.Failure))
+			p.mutex.Unlock()
+			continue
 		}
 		if message.OnAir == nil {
 			worker.replies <- message
@@ -196,6 +204,13 @@ func (p *Pool) Wait(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// GetFailure returns, after Wait, the first error that distorted a worker's load, or nil.
+func (p *Pool) GetFailure() error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.failure
 }
 
 // Close kills the workers that are still running and waits for them.

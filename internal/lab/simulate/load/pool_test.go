@@ -2,10 +2,12 @@ package load
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -81,7 +83,7 @@ func runLoad(t *testing.T, extra string, alter func(*segment.Segment)) (report *
 			busiest = status
 		}
 	}
-	if err := pool.Wait(t.Context()); err != nil {
+	if err := errors.Join(pool.Wait(t.Context()), pool.GetFailure()); err != nil {
 		t.Fatal(err)
 	}
 	for protocol := range cluster.protocols.Range {
@@ -186,6 +188,33 @@ func TestWorkerThatExitsFailsTheStart(t *testing.T) {
 	config := Config{Scenario: parseScenario(t, ""), EdgeURLs: make([]string, 3)}
 	if _, err := StartPool(t.Context(), config, func() *exec.Cmd { return exec.Command("false") }); err == nil {
 		t.Error("StartPool succeeded, expected an error")
+	}
+}
+
+func TestWorkerWithoutDescriptorsSavesItsRecord(t *testing.T) {
+	t.Parallel()
+	s := parseScenario(t, "")
+	s.Channels[0].Viewers = scenario.Curve{{0, 200}}
+	config := Config{Scenario: s, EdgeURLs: startMockCluster(t, s, nil).urls, OutputDirectory: t.TempDir()}
+	pool, err := StartPool(t.Context(), config, func() *exec.Cmd {
+		command := exec.Command("sh", "-c", `ulimit -n 32 && exec "$0"`, os.Args[0])
+		command.Env, command.Stderr = append(os.Environ(), workerVariable+"=1"), os.Stderr
+		return command
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer pool.Close()
+	pool.Start(time.Now().Add(100 * time.Millisecond))
+	if err := pool.Wait(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	if failure := pool.GetFailure(); failure == nil || !strings.Contains(failure.Error(), "too many open files") {
+		t.Errorf("failure is %v, expected a shortage of descriptors", failure)
+	}
+	records, _ := filepath.Glob(filepath.Join(config.OutputDirectory, "clients-*"))
+	if len(records) != config.CountWorkers() {
+		t.Errorf("records are %v, expected %d", records, config.CountWorkers())
 	}
 }
 

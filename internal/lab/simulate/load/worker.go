@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"runtime"
 	"runtime/debug"
 	"slices"
@@ -54,7 +55,7 @@ type worker struct {
 // RunWorker is the whole life of a worker process, whose standard input and output
 // a Pool holds. It returns nil once the scenario has ended and the record is saved.
 // The process must then exit, which closes the viewers' sockets.
-// A shortage of descriptors or ports is an error, since it would distort the load.
+// A shortage of descriptors or ports distorts the load; Pool.GetFailure reports it.
 func RunWorker(ctx context.Context, input io.Reader, output io.Writer) error {
 	commands := json.NewDecoder(input)
 	var first command
@@ -109,6 +110,11 @@ func newWorker(setup setup, output io.Writer) (*worker, error) {
 func (w *worker) serveCommands(ctx context.Context, commands *json.Decoder) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	// The viewers' sockets stay open, and may take every other descriptor before the record is saved.
+	spareFile, err := os.Open(os.DevNull)
+	if err != nil {
+		return err
+	}
 	started := make(chan struct{})
 	w.sendReply(reply{IsReady: true})
 	go func() { cancel(w.readCommands(commands, started)) }()
@@ -117,13 +123,17 @@ func (w *worker) serveCommands(ctx context.Context, commands *json.Decoder) erro
 		w.runClients(ctx)
 	case <-ctx.Done():
 	}
+	spareFile.Close()
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
 	w.mutex.Lock()
 	failure := w.err
 	w.mutex.Unlock()
-	return errors.Join(failure, w.recorder.Save(w.config.OutputDirectory))
+	if failure != nil {
+		w.sendReply(reply{Failure: failure.Error()})
+	}
+	return w.recorder.Save(w.config.OutputDirectory)
 }
 
 func (w *worker) readCommands(commands *json.Decoder, started chan<- struct{}) error {
