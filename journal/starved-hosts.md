@@ -78,3 +78,16 @@ A third of a quiet host's busy time belonged to none of the run's processes. One
 
 A virtual core that halts must wait for a physical one at its next wake-up, while one that keeps running keeps it. So the next question is whether an idle loop that polls removes the steal time under the
 real load. `full-scale-tenth.yaml` runs on 16 hosts, each of which changes between halting and polling every 8 s, so that it is its own control.
+
+| Idle cores, from 96 to 320 s | Stolen cores: mean of 16 hosts | The worst host | Cores' worth of threads waiting to run |
+| --- | --- | --- | --- |
+| Halt at once, as the hosts come | 0.96 | 4.2 | 0.45 |
+| Poll for up to 0.3 ms (`guest_halt_poll_ns`) | 0.92 | 3.8 | 0.35 |
+| Poll for up to 3 ms | 0.66 | 2.5 | 0.16 |
+| **Never halt** (`/dev/cpu_dma_latency` at 0) | **0.26** | 1.0 | 0.11 |
+
+Polling also saves a tenth of the processes' CPU time. The run (seed 6120) passed, with 0.0003 excused. `run-host.sh` has the last row as `POLL_FOR_S`.
+Polling counts as idle time in the guest, so the relays' measurements stay true. A busy loop at idle priority would have hidden the idle time from them.
+
+Two questions remain before a full-size run. Does the gain last for 330 s on 46 hosts, where several of them share a physical machine (`full-scale-third.yaml`)?
+And does this release carry browsers over several hosts at all (a quarter of `browsers-tenth.yaml` on 21 hosts)?
