@@ -23,4 +23,16 @@ The budget's balance and the request were not logged. They are inferred, and the
 **Tests:** `TestSlotMoveLosesNothingWithAnEmptyBudget`, `TestLadderChangeLosesNothingWithAnEmptyBudget`, `TestFutureCursorGetsTheFirstPartsThatArriveAfterTheRequest`
 and `TestFutureCursorGetsAPartThatWasInFlightAtTheRequest`. Each failed before the fix.
 
+**On real processes:** Eight cuts of the site with 36 streams, judged from 4 s after each return, had no miss before the fix or after it: the race is too narrow.
+So both builds were patched to pay for no catch-up and no rewind at any time. They ran for 75 s with 30 streams, of which 18 changed their ladder every 5 s,
+and 5 kills of central relays.
+
+| Build, one run each | Native viewers' misses | HLS players' misses |
+| --- | --- | --- |
+| Before | 391 | 46 |
+| After | 1 | 3 |
+
+The samples of the first run are all an epoch's first segment. That fits the known issue of one more miss when ladders change after a cut, which had left no trace, and is now removed.
+The four remaining misses followed moves of viewers between relays. There the patch refused the catch-up from a viewer's cursor; a relay that really recovers refuses the move.
+
 **Wrong guess:** a race between the end of an epoch and the next one, which was admitted 70 ms after the first part. That was a coincidence.
