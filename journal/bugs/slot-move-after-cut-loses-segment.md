@@ -27,12 +27,12 @@ and `TestFutureCursorGetsAPartThatWasInFlightAtTheRequest`. Each failed before t
 So both builds were patched to pay for no catch-up and no rewind at any time. They ran for 75 s with 30 streams, of which 18 changed their ladder every 5 s,
 and 5 kills of central relays.
 
-| Build, one run each | Native viewers' misses | HLS players' misses |
+| Build, two runs each | Native viewers' misses | HLS players' misses |
 | --- | --- | --- |
-| Before | 391 | 46 |
-| After | 1 | 3 |
+| Before | 391, 365 | 46, 32 |
+| After | 1, 0 | 3, 3 |
 
-The samples of the first run are all an epoch's first segment. That fits the known issue of one more miss when ladders change after a cut, which had left no trace, and is now removed.
-The four remaining misses followed moves of viewers between relays. There the patch refused the catch-up from a viewer's cursor; a relay that really recovers refuses the move.
+Most of the sampled misses before the fix are an epoch's first segment. That fits the known issue of one more miss when ladders change after a cut, which had left no trace, and is now removed.
+The seven remaining misses followed moves of viewers between relays. There the patch refused the catch-up for a viewer that arrived; a relay that really recovers refuses all but failovers.
 
 **Wrong guess:** a race between the end of an epoch and the next one, which was admitted 70 ms after the first part. That was a coincidence.
