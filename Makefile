@@ -10,6 +10,8 @@ UNIT_PACKAGES = ./client/... ./cmd/... ./internal/...
 VIDEO_PACKAGES ?= ./test/video/... ./test/dashboard/... ./test/cdn/... ./test/app/...
 # These simulate whole seeds, each in one goroutine, and take minutes under the race detector.
 SEED_TESTS = ^Test(SeedRepeatsExactly|SeedRunsEveryKindOfClient|KnownIssues|CrowdsDoNotOverbookTheParents)$$
+# A simulation is one goroutine, so it can race only with another, through a package's variables. These run in parallel.
+SIMULATOR_RACE_TESTS = ^TestEveryPlayer(FollowsItsBroadcastersLadder|StepsDownOnASlowPath)$$
 
 help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "%-16s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
@@ -30,7 +32,8 @@ test-short: ## Run the unit tests without the whole seeds, and only where the co
 	go test -skip '$(SEED_TESTS)' $(UNIT_PACKAGES)
 
 test-race: ## Run the unit tests under the race detector
-	go test -count 1 -race -p 8 -parallel 8 -timeout 15m -skip '$(SEED_TESTS)' $(UNIT_PACKAGES)
+	go test -count 1 -race -p 8 -parallel 8 -timeout 15m -skip '$(SEED_TESTS)' $$(go list $(UNIT_PACKAGES) | grep -v '/lab/deterministic$$')
+	go test -count 1 -race -parallel 8 -run '$(SIMULATOR_RACE_TESTS)' ./internal/lab/deterministic
 
 test-operations: ## Test commands, drains and tokens on real processes
 	go test -count 1 ./test/operations
