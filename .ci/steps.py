@@ -29,6 +29,7 @@ def make_scenario_step(name: str, core_count: int = 2, flags: str = "") -> Step:
 
 
 # Steps start in this order. The widest and longest come first, so that the last ones leave no core idle.
+# A scenario with a surge or repeated site cuts saturates two cores for seconds, which its deadlines would measure.
 STEPS = [
     # The TestRealTime tests time a browser's frames, which needs an idle host. Run them with `make test-video`.
     Step("video", 16, 'make test-video ARGS="-skip ^TestRealTime" VIDEO_PACKAGES=./test/video/...', True),
@@ -36,13 +37,13 @@ STEPS = [
     Step("app", 4, "make test-video VIDEO_PACKAGES=./test/app/...", True),
     Step("race", 12, "make test-race"),
     Step("lint", 4, "make lint lint-scripts test-alerts && npm --prefix web run lint && npm --prefix web test"),
+    make_scenario_step("mixed", 4),
     # This also replays the corpus of each fuzz target. `make fuzz` draws new inputs, so it is no part of the gate.
     Step("unit", 8, "make test"),
     Step("operations", 8, "make test-operations"),
     Step("demo-chaos", 8, "bin/vokalo demo && bin/vokalo chaos --short --seed 1"),
-    make_scenario_step("mixed"),
-    make_scenario_step("faults"),
-    make_scenario_step("cloud"),
+    make_scenario_step("faults", 4),
+    make_scenario_step("cloud", 3),
     Step("audit", 2, "make test-audit"),
     make_scenario_step("slow-link"),
     make_scenario_step("ladders"),
@@ -51,10 +52,10 @@ STEPS = [
     make_scenario_step("archive"),
     make_scenario_step("drains"),
     make_scenario_step("restore"),
-    make_scenario_step("regions"),
-    make_scenario_step("ladder-queue"),
+    make_scenario_step("regions", 3),
+    make_scenario_step("ladder-queue", 4),
     make_scenario_step("cuts"),
-    make_scenario_step("hls-queue"),
+    make_scenario_step("hls-queue", 4),
 ]
 # These run only when an argument selects them. Move one to STEPS once it has passed several runs in a row.
 OPTIONAL_STEPS = [
