@@ -12,4 +12,3 @@ A change of timing also reshuffles the simulator's seeds, of which about 0.7% fa
 
 | Place | Fault |
 | --- | --- |
-| `isFillingWithinTick` | Any small growth in the previous ticks turns it off |

@@ -8,4 +8,6 @@
 
 **Fix:** A newcomer also starts low if the arrivals since the latest tick exceed chance, and as many again would not fit. Four runs then had 79 to 118 at 360p.
 
-**Tests:** `TestSurgeThatWouldFillARelayWithinOneTickStartsLow`. The video test is unchanged.
+That rule first applied only if no growth had been measured, so one newcomer in each earlier tick turned it off. It now counts the arrivals beyond the measured growth.
+
+**Tests:** `TestSurgeThatWouldFillARelayWithinOneTickStartsLow` and `TestSurgeStartsLowWithinOneTickAfterMildGrowth`. The video test is unchanged.

@@ -114,12 +114,13 @@ func (c *Controller) getDeviation(added, seconds float64) float64 {
 	return math.Sqrt(turnover * c.ledger.GetTypicalRate())
 }
 
-// isFillingWithinTick reports whether the arrivals since the latest tick exceed chance, and as many again would take
-// the capacity for upgrades. The hold for that surge would come too late.
+// isFillingWithinTick reports whether the arrivals since the latest tick exceed the known growth by more than chance,
+// and that excess again would take the capacity for upgrades. The hold for that surge would come too late.
 func (c *Controller) isFillingWithinTick() bool {
 	added := c.getDemand() - c.forecast.lastDemand
-	isBeyondChance := added > growthDeviations*c.getDeviation(added, TickInterval.Seconds())
-	return isBeyondChance && c.getGrowth() == 0 && added > c.getFree(ledger.PriorityUpgrade)
+	excess := added - c.getGrowth()*TickInterval.Seconds()
+	isBeyondChance := excess > growthDeviations*c.getDeviation(added, TickInterval.Seconds())
+	return isBeyondChance && excess > c.getFree(ledger.PriorityUpgrade)
 }
 
 // getExpectedSurge returns the rate that the rest of a surge would need, at the lowest renditions that it accepts.

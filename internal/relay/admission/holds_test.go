@@ -58,6 +58,25 @@ func TestSurgeThatWouldFillARelayWithinOneTickStartsLow(t *testing.T) {
 	}
 }
 
+func TestSurgeStartsLowWithinOneTickAfterMildGrowth(t *testing.T) {
+	c := newTestCluster(1, 1)
+	relay := c.relays["edge-0"]
+	for range surgeEndTicks {
+		addNewcomers(c, relay, 1, true)
+		c.tick()
+	}
+	fittingCount := int(relay.GetFree(ledger.PriorityUpgrade) / testRates[2])
+	if rendition := addNewcomers(c, relay, 1, true); rendition != 2 {
+		t.Fatalf("rendition = %d during the mild growth, expected 2", rendition)
+	}
+	if growth := relay.getGrowth(); growth == 0 {
+		t.Fatal("growth = 0, expected a positive one")
+	}
+	if rendition := addNewcomers(c, relay, fittingCount*2/3, true); rendition != 0 {
+		t.Errorf("rendition = %d after two thirds of the %d viewers that fit, expected 0", rendition, fittingCount)
+	}
+}
+
 func TestOnlyOfflineViewersBeyondTheUsualShareAreHeld(t *testing.T) {
 	const rate = 0.0005 * testRate
 	c := newTestCluster(4, 1)
