@@ -36,10 +36,11 @@ func (p *HeartbeatPolicy) GetMode(now time.Time) HeartbeatMode {
 // GetHeartbeatPolicy follows the Observe of evidence. hasAlternative says that another relay has capacity for resumes.
 func (m *Monitor) GetHeartbeatPolicy(evidence *Evidence, hasAlternative bool) HeartbeatPolicy {
 	policy := HeartbeatPolicy{endsAt: m.observedAt.Add(m.interval + disturbingDelay)}
+	isEjected := m.hasLostCapacity && m.GetFactor() == 0
 	switch {
 	case !hasAlternative || m.hint.IsFaultShared:
 		return HeartbeatPolicy{}
-	case m.MustEvacuate() && evidence.IsShortOfCPU:
+	case isEjected && (evidence.IsShortOfCPU || evidence.NeededCores > evidence.Cores):
 		policy.mode = HeartbeatsOff
 	case promptCostFactor*evidence.NeededCores < evidence.Cores:
 		policy.mode = HeartbeatsPrompt

@@ -11,6 +11,7 @@ func TestHeartbeatModeFollowsTheCPU(t *testing.T) {
 	}{
 		"spare CPU":                 {Evidence{Cores: 1, NeededCores: 0.3}, true, HeartbeatsPrompt},
 		"busy":                      {Evidence{Cores: 1, NeededCores: 0.4}, true, HeartbeatsUsual},
+		"a third too little":        {Evidence{Cores: 0.2, NeededCores: 0.3, HasLoad: true}, true, HeartbeatsOff},
 		"collapsed":                 {collapse, true, HeartbeatsOff},
 		"collapsed, no alternative": {collapse, false, HeartbeatsUsual},
 	} {

@@ -60,3 +60,20 @@ func TestPromptHeartbeatShortensOnlyTheNextSilence(t *testing.T) {
 	h.send("http://a", encodeSegment(9, 100))
 	h.expectOpen("http://a")
 }
+
+func TestOverloadHandoffAfterTheSilenceTimeoutStartsAResume(t *testing.T) {
+	for _, hasHeartbeat := range []bool{true, false} {
+		h := startPlaying(t)
+		h.advanceBy(timing.ViewerHeartbeatInterval)
+		if hasHeartbeat {
+			h.send("http://a", wire.Heartbeat{}.AppendFrame(nil))
+		}
+		h.advanceBy(wire.SilenceTimeout - timing.ViewerHeartbeatInterval)
+		h.send("http://a", wire.Handoff{URL: "http://t", Reason: wire.HandoffOverload}.AppendFrame(nil))
+		h.advanceBy(HedgeDelay)
+		h.expectOpen("http://t", "http://f")
+		if request := h.parseRequest(h.findConnection("http://t")); request.Handoff != "" || request.Ticket == "" {
+			t.Errorf("request = %+v, expected a resume with a ticket", request)
+		}
+	}
+}

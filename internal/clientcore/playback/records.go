@@ -69,6 +69,7 @@ func (m *Machine) handlePiece(now time.Duration, connection *Connection, next pi
 		m.failureCount = 0
 		m.observer.OnHeartbeat(wire.ParseHeartbeat(next.data))
 	case wire.TypeHandoff:
+		m.failureCount = 0
 		if m.declineCount < 2 || now >= m.declinedAt+minReadTime {
 			return m.followHandoff(now, next.data)
 		}
@@ -122,9 +123,20 @@ func (m *Machine) followHandoff(now time.Duration, body []byte) error {
 	}
 	if handoff.Reason == wire.HandoffOverload { // that relay's other records do not show that it can still deliver
 		m.lastByteAt = m.lastMediaAt
+		if now-m.lastMediaAt >= wire.SilenceTimeout {
+			m.resumeAtTarget(now, handoff.URL)
+			return nil
+		}
 	}
 	m.startHandoff(now, handoff)
 	return nil
+}
+
+// resumeAtTarget leaves a relay that has stopped delivering. A handoff would try only target, and could be declined.
+func (m *Machine) resumeAtTarget(now time.Duration, target string) {
+	m.fallbacks, m.silent.replacedUntil = append([]string{target}, m.fallbacks...), 0
+	m.disconnect(now, ErrSilence)
+	m.advanceRound(now)
 }
 
 func (m *Machine) startHandoff(now time.Duration, handoff wire.Handoff) {

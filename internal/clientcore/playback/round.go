@@ -29,8 +29,8 @@ func (m *Machine) scheduleRound(start time.Duration) {
 	entries := append(race.ShuffleRelays(&m.random, m.config.Entries), m.config.Discovered.List()...)
 	entries = append(entries, m.fallbacks...) // the only entry of a displaced viewer may be the relay that has failed
 	switch {
-	case m.isResuming && m.failureCount > 1:
-		// No relay has answered, so the viewer's own network may be down. Its relay then still holds its capacity.
+	case m.isResuming && (m.failureCount > 1 || start < m.silent.replacedUntil):
+		// If no relay has answered, the viewer's own network may be down. Its relay then still holds its capacity.
 		m.race.ScheduleRound(start, []string{m.previousRelay}, m.fallbacks, entries)
 	case m.isResuming:
 		m.race.ScheduleRound(start, m.fallbacks, []string{m.previousRelay}, entries)

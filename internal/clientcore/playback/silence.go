@@ -16,6 +16,8 @@ type silentConnection struct {
 	connection *Connection // or nil
 	// mayRecoverAt is the earliest time at which another connection may be kept in this way.
 	mayRecoverAt time.Duration
+	// Before replacedUntil, the relay may close the recovered connection for a resume that the viewer has cancelled.
+	replacedUntil time.Duration
 }
 
 // handleSilence starts the resume of the accepted connection.
@@ -32,9 +34,13 @@ func (m *Machine) handleSilence(now time.Duration) {
 
 // recoverFromSilence cancels the resume, whose cursor the silent connection's input is about to outdate.
 func (m *Machine) recoverFromSilence(now time.Duration) {
-	m.closeAttempts()
-	m.active, m.race = m.silent.connection, race.Race[*Connection]{}
+	recovered := m.silent.connection
 	m.silent = silentConnection{mayRecoverAt: now + minRecoveryInterval}
+	if m.race.HasAttempt(recovered.Relay) {
+		m.silent.replacedUntil = now + HedgeDelay
+	}
+	m.closeAttempts()
+	m.active, m.race = recovered, race.Race[*Connection]{}
 }
 
 // dropSilent closes the silent connection, if there is one, and reports its loss.

@@ -38,6 +38,16 @@ func TestConnectionThatStallsRepeatedlyIsClosed(t *testing.T) {
 	h.expectOpen("http://f")
 }
 
+func TestRelayThatReplacesARecoveredConnectionIsTriedFirst(t *testing.T) {
+	h := startPlayingParts(t)
+	silent := h.open[0]
+	h.advanceBy(timing.PartSilenceTimeout + HedgeDelay)
+	h.expectOpen("http://a", "http://f", "http://a")
+	h.machine.HandleData(h.now, silent, wire.Heartbeat{}.AppendFrame(nil))
+	h.machine.HandleFailure(h.now, silent, io.EOF)
+	h.expectOpen("http://a")
+}
+
 func TestSilentConnectionIsReportedLostOnce(t *testing.T) {
 	for name, test := range map[string]struct {
 		end      func(h *harness)

@@ -44,7 +44,7 @@ func (c *Controller) judgeAttrition(now time.Time, client *Client, evidence *pro
 	case evidence == nil, evidence.isDown, c.hasCollapsed(left), left.isDemoted() && client.Handoff == wire.HandoffUpstreamLost:
 		c.extendLargeLoss(now)
 		return VerdictLower
-	case evidence.isPending():
+	case c.mayBeDownSoon(now, evidence):
 		return VerdictPending
 	}
 	return VerdictKeep

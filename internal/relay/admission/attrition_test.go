@@ -2,6 +2,7 @@ package admission
 
 import (
 	"testing"
+	"time"
 
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
@@ -59,5 +60,49 @@ func TestViewerOfACollapsedRelayIsLoweredAlthoughThatAnswersProbes(t *testing.T)
 	c.penalize(testRate, 0, 7, 13)
 	if count := c.countLowered(3, 1); count != 3 {
 		t.Errorf("%d of 3 viewers of edge-0 were lowered, expected all", count)
+	}
+}
+
+func TestStalledPeerDoesNotExtendTheProbesOfOthers(t *testing.T) {
+	for _, isDemoted := range []bool{true, false} {
+		c := newLossCluster(1, 1)
+		var reportLate func(time.Time, bool)
+		stalled, start := c.getNode(7), c.relay.probes.start
+		c.relay.SetProber(func(address string, report func(time.Time, bool)) {
+			if address != stalled.Address {
+				start(address, report)
+			} else if reportLate == nil {
+				reportLate = report
+			}
+		})
+		c.relay.JudgeFailover(c.now, &c.newResume(7).Client)
+		if isDemoted {
+			c.now = c.now.Add(3 * TickInterval)
+			c.penalize(testRate, 7)
+		} else {
+			c.advance(3 * TickInterval)
+		}
+		c.addRelays(c.silent, 1)
+		c.relay.JudgeFailover(c.now, &c.newResume(0).Client)
+		reportLate(c.now, true)
+		for range minProbeTimeout / VerdictPollInterval {
+			c.now = c.now.Add(VerdictPollInterval)
+			c.relay.JudgeFailover(c.now, &c.newResume(0).Client)
+			c.answerProbes()
+		}
+		if !c.relay.IsDown("edge-0") {
+			t.Errorf("isDemoted = %t: edge-0 is not down after %v of silence", isDemoted, minProbeTimeout)
+		}
+	}
+}
+
+func TestViewerDoesNotWaitForAProbeThatOutlastsItsVerdict(t *testing.T) {
+	c := newLossCluster(1, 1)
+	c.penalize(testRate, 7, 13)
+	c.isLowered(0) // edge-0 answers, and so gets congestedProbeTimeout
+	c.now = c.now.Add(probeInterval)
+	c.addRelays(c.silent, 1)
+	if verdict := c.relay.JudgeFailover(c.now, &c.newResume(0).Client); verdict != VerdictKeep {
+		t.Errorf("verdict = %d, expected VerdictKeep", verdict)
 	}
 }

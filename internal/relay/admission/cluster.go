@@ -72,6 +72,7 @@ type cluster struct {
 	peers        []*peer
 	peersByID    map[string]*peer
 	fallbackURLs map[string]bool // of the pool fallbacks
+	avoidedURLs  map[string]bool // of the demoted peers, if there are enough others
 	regionEdges  []*peer
 	silentIDs    []string
 	hotStreams   map[string][]topology.Slot // of the view
@@ -156,7 +157,7 @@ func (c *Controller) indexPeers(fleet ledger.Fleet) {
 // every change, so rebuilding all peers would cost the square of the fleet for each node that joins.
 func (k *cluster) removeChangedPeers(view *topology.View) {
 	if k.peersByID == nil {
-		k.peersByID, k.fallbackURLs = map[string]*peer{}, map[string]bool{}
+		k.peersByID, k.fallbackURLs, k.avoidedURLs = map[string]*peer{}, map[string]bool{}, map[string]bool{}
 	}
 	k.peers = slices.DeleteFunc(k.peers, func(p *peer) bool {
 		if view.Nodes[p.ID] == p.Node && p.IsUsable() {

@@ -126,6 +126,7 @@ func (k *cluster) indexFallbacks() {
 	k.regionFallbacks.reset()
 	k.centralFallbacks.reset()
 	clear(k.fallbackURLs)
+	clear(k.avoidedURLs)
 	for _, p := range k.peers {
 		weight := p.EgressRate * k.reserveShare * max(1-p.penaltyShare, minFallbackFactor)
 		if isCentral(p.Node) {
@@ -136,6 +137,9 @@ func (k *cluster) indexFallbacks() {
 		}
 		k.fallbacks.add(p, weight)
 		k.fallbackURLs[p.GetResumeURL()] = !p.isDemoted() || !hasHealthyPeer
+		if p.isDemoted() && outsideCount >= FallbackCount {
+			k.avoidedURLs[p.GetResumeURL()], k.avoidedURLs[p.PublicURL] = true, true
+		}
 		if p.isRegionEdge {
 			k.regionFallbacks.add(p, weight)
 		}
@@ -152,5 +156,6 @@ func (c *Controller) AreFallbacksUsable(urls []string) bool {
 	if len(urls) == 0 {
 		return len(c.cluster.peers) == 0
 	}
-	return c.cluster.fallbackURLs[urls[0]]
+	isAvoided := func(url string) bool { return c.cluster.avoidedURLs[url] }
+	return c.cluster.fallbackURLs[urls[0]] && !slices.ContainsFunc(urls, isAvoided)
 }

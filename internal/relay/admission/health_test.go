@@ -23,6 +23,9 @@ func TestPenalizedPeerIsNoFallback(t *testing.T) {
 	if relay.AreFallbacksUsable([]string{"edge-1"}) || !(*relay.GetDemotedIDs())["edge-1"] {
 		t.Error("edge-1 stays in use as a fallback or holder")
 	}
+	if relay.AreFallbacksUsable([]string{"edge-2", "edge-3", "edge-1"}) {
+		t.Error("edge-1 stays in use as the last fallback")
+	}
 	if c.tick(); !relay.AreFallbacksUsable([]string{"edge-1"}) || len(*relay.GetDemotedIDs()) > 0 {
 		t.Error("edge-1 is avoided after its penalty")
 	}

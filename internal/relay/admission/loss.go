@@ -210,7 +210,7 @@ func (c *Controller) judgeLoss(now time.Time, client *Client, left *probe) Verdi
 	hasFailed := func(p *probe) bool {
 		return p.isDown || now.Sub(p.cutOffAt) < cutOffTime && p.peer.GetFailureDomain() == cutOffDomain
 	}
-	mayHaveFailed := func(p *probe) bool { return hasFailed(p) || p.isPending() }
+	mayHaveFailed := func(p *probe) bool { return hasFailed(p) || c.mayBeDownSoon(now, p) }
 	if lostRate := c.sumLostRate(hasFailed); hasFailed(left) && !c.holdsShareOf(lostRate) {
 		s.hasSearchFailed = s.hasSearchFailed || client.Hops >= minFailedHops
 		if s.hasSearchFailed || s.isLargeLoss(now) || lostRate > usableCapacityShare*s.capacity {

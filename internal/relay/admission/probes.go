@@ -43,6 +43,8 @@ type probe struct {
 	namedAt   time.Time // by a viewer that has left it, or by the choice of a sample
 	clearedAt time.Time // when it last answered after that
 	cutOffAt  time.Time // when it last handed a viewer off for lack of an upstream
+	// recoveredAt is when it last answered after being down.
+	recoveredAt time.Time
 	// sampleRate is the capacity of the part of its domain that it stands for, or 0 if it is not in a sample.
 	sampleRate float64
 }
@@ -102,16 +104,28 @@ func (c *Controller) startProbe(now time.Time, p *probe) {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		if isAnswered {
-			if reportedAt.Sub(p.namedAt) < ProbeTimeout && !p.isDown {
-				p.clearedAt = reportedAt
-			}
-			p.unansweredSince, p.isRefused, p.isDown = time.Time{}, false, false
-			t.answeredAt, t.answerDuration = reportedAt, reportedAt.Sub(now)
+			t.recordAnswer(p, now, reportedAt)
 		} else {
 			p.isRefused = !p.unansweredSince.IsZero()
 		}
 		c.updateProbes(reportedAt)
 	})
+}
+
+// recordAnswer notes that p has answered the attempt of startedAt. A slow answer of a peer that has stalled says nothing
+// about the network, and must not extend the timeouts of the others.
+func (t *probeTable) recordAnswer(p *probe, startedAt, now time.Time) {
+	if now.Sub(p.namedAt) < ProbeTimeout && !p.isDown {
+		p.clearedAt = now
+	}
+	if p.isDown {
+		p.recoveredAt = now
+	}
+	p.unansweredSince, p.isRefused, p.isDown = time.Time{}, false, false
+	duration, hasStalled := now.Sub(startedAt), startedAt.Before(p.recoveredAt) || p.peer.isDemoted()
+	if !hasStalled || probeTimeoutFactor*duration <= minProbeTimeout {
+		t.answeredAt, t.answerDuration = now, duration
+	}
 }
 
 // updateProbes finds the peers that are down. That takes an answer from another peer after the probe has begun, since
@@ -138,6 +152,11 @@ func (c *Controller) getProbeTimeout(p *probe) time.Duration {
 		return max(timeout, congestedProbeTimeout)
 	}
 	return timeout
+}
+
+// mayBeDownSoon reports whether a viewer that waits for its verdict could see p's probe time out.
+func (c *Controller) mayBeDownSoon(now time.Time, p *probe) bool {
+	return p.isPending() && c.getProbeTimeout(p)-now.Sub(p.unansweredSince) <= VerdictTimeout
 }
 
 // startControlProbes prefers peers of another failure domain than that of unanswered.

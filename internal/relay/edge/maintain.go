@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
+	"github.com/vokalo-live/vokalo/internal/healthscore"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -42,8 +43,11 @@ func (c *Core) UpgradeViewers() {
 }
 
 // RefreshSessions renews tickets before they expire, and fallbacks that have left the cluster. It also measures the
-// paths that limit a rendition.
+// paths that limit a rendition. Any record keeps a viewer waiting, so it pauses with the heartbeats.
 func (c *Core) RefreshSessions() {
+	if c.Admission.GetHeartbeatMode(c.now()) == healthscore.HeartbeatsOff {
+		return
+	}
 	c.runOnPartitions(func(p *partition) {
 		now, adjustedAt, count := c.now(), c.Keys.TicketClock.GetAdjustmentTime(), 0
 		for _, s := range p.sessions {
