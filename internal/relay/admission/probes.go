@@ -112,8 +112,8 @@ func (c *Controller) startProbe(now time.Time, p *probe) {
 	})
 }
 
-// recordAnswer notes that p has answered the attempt of startedAt. A slow answer of a peer that has stalled says nothing
-// about the network, and must not extend the timeouts of the others.
+// recordAnswer notes that p has answered the attempt of startedAt. A slow answer of a peer that has stalled says
+// nothing about the network, and must not extend the timeouts of the others.
 func (t *probeTable) recordAnswer(p *probe, startedAt, now time.Time) {
 	if now.Sub(p.namedAt) < ProbeTimeout && !p.isDown {
 		p.clearedAt = now

@@ -46,6 +46,8 @@ func (v *testViewer) Upgrade(rendition uint8)      { v.rendition = int(rendition
 func (v *testViewer) Move(rendition uint8)         { v.rendition = int(rendition) }
 func (v *testViewer) CloseWithRecord(wire.Message) { v.Release(fanout.CloseDisplaced) }
 
+func (v *testViewer) DeferRecord(record wire.Message) { v.SendRecord(record) }
+
 func (v *testViewer) SendRecord(record wire.Message) {
 	if handoff, isHandoff := record.(wire.Handoff); isHandoff {
 		v.handoffs = append(v.handoffs, handoff)

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
-	"github.com/vokalo-live/vokalo/internal/healthscore"
 	"github.com/vokalo-live/vokalo/internal/relay/admission"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -43,11 +42,8 @@ func (c *Core) UpgradeViewers() {
 }
 
 // RefreshSessions renews tickets before they expire, and fallbacks that have left the cluster. It also measures the
-// paths that limit a rendition. Any record keeps a viewer waiting, so it pauses with the heartbeats.
+// paths that limit a rendition.
 func (c *Core) RefreshSessions() {
-	if c.Admission.GetHeartbeatMode(c.now()) == healthscore.HeartbeatsOff {
-		return
-	}
 	c.runOnPartitions(func(p *partition) {
 		now, adjustedAt, count := c.now(), c.Keys.TicketClock.GetAdjustmentTime(), 0
 		for _, s := range p.sessions {
@@ -60,7 +56,7 @@ func (c *Core) RefreshSessions() {
 				continue
 			}
 			s.fallbacks = c.Admission.PickFallbacks()
-			s.connection.SendRecord(s.newRecord(auth.TicketResume, s.connection.GetRendition()))
+			s.connection.DeferRecord(s.newRecord(auth.TicketResume, s.connection.GetRendition()))
 			if count++; count == maxRefreshCount {
 				return
 			}

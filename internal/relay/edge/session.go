@@ -23,6 +23,7 @@ type Connection interface {
 	MeasurePath() delivery.Path
 	IsPathFull() bool
 	SendRecord(wire.Message)
+	DeferRecord(wire.Message)
 	CloseWithRecord(wire.Message)
 	Upgrade(rendition uint8)
 	Move(rendition uint8)

@@ -131,3 +131,22 @@ func TestSegmentThatFillsAHoleIsSentBeforeItsSuccessor(t *testing.T) {
 		}
 	}
 }
+
+func TestDeferredRecordWaitsForTheNextWrite(t *testing.T) {
+	for expected, causeWrite := range map[string]func(*virtualEdge, *virtualViewer){
+		"session, segment 1": func(e *virtualEdge, _ *virtualViewer) { e.deliverPart(1, partsPerSegment-1, "") },
+		"session":            func(e *virtualEdge, _ *virtualViewer) { e.run(time.Second) }, // and a heartbeat
+		"session, handoff":   func(_ *virtualEdge, v *virtualViewer) { v.viewer.SendRecord(wire.Handoff{}) },
+	} {
+		e := newVirtualEdge(t, nil)
+		v := e.attachViewer(false)
+		e.streamParts(0, partsPerSegment)
+		v.expectRecords("segment 0")
+		v.viewer.DeferRecord(wire.Session{})
+		e.run(500 * time.Millisecond)
+		v.expectRecords("")
+		causeWrite(e, v)
+		e.run(100 * time.Millisecond)
+		v.expectRecords(expected)
+	}
+}

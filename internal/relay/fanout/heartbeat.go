@@ -59,7 +59,7 @@ func (w *Worker) sendHeartbeats(now time.Time) {
 		}
 		v.isPrompt = mode == healthscore.HeartbeatsPrompt && !v.cursor.hasParts && now.Sub(v.mediaAt) < maxPromptSilence
 		heartbeat := wire.Heartbeat{Interrupted: v.feed.status.State == wire.StateInterrupted, IsPrompt: v.isPrompt}
-		w.records = heartbeat.AppendFrame(w.records[:0])
+		w.records, v.deferred = heartbeat.AppendFrame(append(w.records[:0], v.deferred...)), nil
 		w.write(v, w.records, false, now)
 		return true
 	})

@@ -160,7 +160,11 @@ func (v *virtualViewer) handleRecord(frame wire.Frame) {
 		part = new(segment.NewSinglePart(whole)).GetPart(0)
 		v.records = append(v.records, fmt.Sprint("segment ", part.Sequence.Index()))
 	default:
-		v.records = append(v.records, map[wire.Type]string{wire.TypeHeartbeat: "heartbeat", wire.TypeEnd: "end"}[frame.Type])
+		names := map[wire.Type]string{
+			wire.TypeHeartbeat: "heartbeat", wire.TypeEnd: "end",
+			wire.TypeSession: "session", wire.TypeHandoff: "handoff",
+		}
+		v.records = append(v.records, names[frame.Type])
 		return
 	}
 	if p.After != 0 && part.Sequence != p.After+1 || int(part.Index) != p.PartCount || part.Index > 0 && part.Rendition != p.PartRendition ||

@@ -87,8 +87,8 @@ func (w *Worker) writeRecords(v *Viewer, now time.Time) bool {
 		v.noteBlocked(now)
 		return false
 	}
-	records := v.records
-	v.records = nil
+	records := append(v.records, v.deferred...)
+	v.records, v.deferred = nil, nil
 	return len(records) == 0 || w.write(v, records, true, now)
 }
 

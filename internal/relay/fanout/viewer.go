@@ -56,6 +56,7 @@ type Viewer struct {
 	index                  int // in Worker.viewers; -1 once closed
 
 	records      []byte // control records not yet written
+	deferred     []byte // see DeferRecord; it follows records
 	isBehind     bool   // in Worker.behind
 	isCatchingUp bool   // see wire.Session.CatchUp
 	isPrompt     bool   // as in the latest heartbeat, until the next media
@@ -91,8 +92,12 @@ func (v *Viewer) SendRecord(record wire.Message) {
 		w.addressed.Push(v)
 		w.Schedule(&w.controlTask, time.Time{})
 	}
-	v.records = record.AppendFrame(v.records)
+	v.records, v.deferred = record.AppendFrame(append(v.records, v.deferred...)), nil
 }
+
+// DeferRecord sends record with the next media, heartbeat or SendRecord, in place of an earlier deferred one. A record
+// by itself restarts the viewer's silence timeout, which would delay its failover from a stall by up to a segment.
+func (v *Viewer) DeferRecord(record wire.Message) { v.deferred = record.AppendFrame(nil) }
 
 // HasUnsentRecords reports whether control records are waiting. Owners check
 // it before repeating one, which bounds the memory of a stalled viewer.
