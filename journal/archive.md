@@ -56,6 +56,5 @@ That is a guess. The control, a round without an archive that frees nothing, was
 ## Not solved
 
 - Keeping a show whose first objects retention has just removed lists their segments at a hall whose catalog was rebuilt within the retention. They answer 404.
-- After both disks are lost, a show of which only a clip is left is listed without its end, since that was in an object that has expired.
 - A hall that returns after more than the retention uploads its old log again, which then lasts for another retention.
 - A sweep reads the whole listing: 43,000 pages for a full shard with 30 days. That was not measured at such a size.

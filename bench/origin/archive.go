@@ -32,6 +32,8 @@ const (
 	// maxLagGrowth is how much older the oldest unarchived file may be at the end than the 12 s of the schedule.
 	maxLagGrowth = 5 * time.Second
 	maxP99Ratio  = 1.2
+	// Above maxPlainP99 the machine does not carry the load even without an archive.
+	maxPlainP99 = time.Second
 )
 
 // archiveRound is the result of one load on two halls.
@@ -80,7 +82,10 @@ func (b *benchmark) reportArchive(linkMbps float64, storageParent string) error 
 			archived.p50.Milliseconds(), archived.p99.Milliseconds(), archived.uploadRate/1e6, archived.lag.Seconds())
 		fmt.Printf("  alone: %s\n  with the archive: %s\n", plain.resources, archived.resources)
 		plainP99s, archivedP99s = append(plainP99s, plain.p99.Seconds()), append(archivedP99s, archived.p99.Seconds())
-		if archived.lag > localRetention+maxLagGrowth {
+		if plain.p99 > maxPlainP99 {
+			const format = "the round is void: the p99 is %v without the archive, expected under %v"
+			failures = append(failures, fmt.Errorf(format, plain.p99, maxPlainP99))
+		} else if archived.lag > localRetention+maxLagGrowth {
 			failures = append(failures, fmt.Errorf("the archive fell %v behind", archived.lag))
 		}
 	}

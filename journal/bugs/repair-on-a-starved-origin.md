@@ -8,6 +8,12 @@
 
 **Suspected cause, not traced.** Once live ingest is over a second late, repair fetches segments that are about to arrive. The live copy is then a repeat, which costs a lookup and a read. At its least rate, repair copies about 64 small records a second.
 
-**Not tried.** Pausing repair while the write queue is half full, and retrying a refused record within the session.
+**Fix.** A session now fetches nothing while the write queue is half full, and fetches a refused record again instead of ending. That removes the first kind of restart.
 
-**Tests.** None.
+**What remains.** A starved hall repairs at the pacer's least rate, since live ingest has the CPU first. If it misses records faster than that, its peer's change log overflows, and the inventory is compared again.
+What was copied stays copied. Acks of the missed segments wait until the load falls. The reduced `full-scale.yaml` was not run again.
+
+With both halls on a disk that was too slow for their load, the archive's benchmark ended with a p99 of 16 to 24 s before the fix and 23 to 24 s after it, in three runs each. So the fix does not shorten acks under a standing overload.
+
+**Tests.** `TestSessionFetchesARecordAgainThatTheWriteQueueHasRefused` and `TestSessionFetchesNothingWhileTheWriteQueueIsHalfFull` failed without the fix.
+`TestSaturatedOriginRepairsAShortOutageWithinAMinute` is an expected failure.

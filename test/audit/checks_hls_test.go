@@ -175,3 +175,33 @@ func checkHLSDeadlines(history []event, report reportFunc) {
 		}
 	}
 }
+
+// checkHLSEnds refuses an end for a session whose stream, at joinMargin before the session's first event, had an acked
+// segment of an epoch that no end covers. It also sees a session that has got no segment, or one of an earlier show.
+func checkHLSEnds(history []event, report reportFunc) {
+	const joinMargin = 5 * time.Second
+	ends, windows := indexEnds(history), indexWindows(history)
+	firstAcks, startTimes := map[string][]event{}, map[string]time.Duration{} // the former has one for each epoch
+	for _, e := range history {
+		if _, hasStarted := startTimes[e.Client]; !hasStarted {
+			startTimes[e.Client] = e.At
+		}
+		acks := firstAcks[e.Stream]
+		if e.Kind == kindAcked && (len(acks) == 0 || e.Sequence>>32 > acks[len(acks)-1].Sequence>>32) {
+			firstAcks[e.Stream] = append(acks, e)
+		}
+		if e.Kind != kindHLSEnded || windows.findAllowance(e.At).exempts(e.Stream) {
+			continue
+		}
+		var joinedEpoch uint64
+		for _, ack := range acks {
+			if ack.At < startTimes[e.Client]-joinMargin {
+				joinedEpoch = ack.Sequence >> 32
+			}
+		}
+		coversSession := func(end broadcastEnd) bool { return end.at <= e.At && end.epoch >= joinedEpoch }
+		if !slices.ContainsFunc(ends[e.Stream], coversSession) {
+			report(e, "end of a session that began in epoch %d or later, which is on air", joinedEpoch)
+		}
+	}
+}

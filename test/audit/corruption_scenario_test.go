@@ -256,3 +256,18 @@ func TestRiseMayMoveAFlexibleViewerOnlyIfTheLowestRenditionCostsMore(t *testing.
 		}
 	}
 }
+
+func TestHLSEndMustBeOfTheSessionsShow(t *testing.T) {
+	for endedAt, isAllowed := range map[time.Duration]bool{3: true, 10: false, 21: true} {
+		history := sortByTime([]event{
+			{At: time.Second, Kind: kindEndSent, Sequence: testEpoch},
+			{At: 2 * time.Second, Kind: kindAcked, Sequence: 2 * testEpoch},
+			{At: 20 * time.Second, Kind: kindEndSent, Sequence: 2 * testEpoch},
+			{At: endedAt * time.Second, Kind: kindHLSEnded, Client: "player"},
+		})
+		if violations := listViolations(checkHLSEnds, history); (len(violations) == 0) != isAllowed {
+			t.Errorf("an end at %v has the violations %v, expected isAllowed %t",
+				endedAt*time.Second, violations, isAllowed)
+		}
+	}
+}

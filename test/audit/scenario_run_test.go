@@ -23,6 +23,7 @@ type scenario struct {
 	coverage                                        string
 	hasNetfilter, hasCloud, hasEncoders, hasArchive bool
 	hasRegions                                      bool // six edges in three regions, in place of five in one
+	extraChecks                                     map[string]check
 }
 
 // scenarioRun is the state of one scenario. Only the scenario's goroutine calls its steps.
@@ -56,6 +57,7 @@ func TestScenario(t *testing.T) {
 	}
 	checks := maps.Clone(safetyChecks)
 	maps.Copy(checks, singleFaultChecks)
+	maps.Copy(checks, selected.extraChecks)
 	checks["coverage"] = requireEvents("acked stored segment part hls_segment " + selected.coverage)
 	for _, issue := range knownIssues {
 		if issue.scenarioName == *scenarioFlag {

@@ -67,3 +67,14 @@ func TestPacedRateRecoversWithinTenSeconds(t *testing.T) {
 		}
 	})
 }
+
+// An expected failure, with an entry in docs/known-issues.md.
+func TestSaturatedOriginRepairsAShortOutageWithinAMinute(t *testing.T) {
+	const sellerCount, outageSeconds = 2000, 15
+	pacer, now := NewPacer(), time.Unix(1, 0)
+	pacer.Update(now, Utilization{CPU: 1, Cores: 1})
+	seconds := sellerCount * outageSeconds * operationSize / pacer.GetRate(now, ClassRepair)
+	if seconds > 60 {
+		t.Skipf("XFAIL: the reads of %d s of %d sellers take %.0f s", outageSeconds, sellerCount, seconds)
+	}
+}

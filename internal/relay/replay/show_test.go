@@ -215,3 +215,14 @@ func TestFileAfterAChangeOfAudioFormatStartsAtItsKeyframe(t *testing.T) {
 		t.Errorf("expected only the segments of epoch 2 in\n%s", text)
 	}
 }
+
+// An expected failure, with an entry in docs/known-issues.md.
+func TestCuesOfALatestShowWithoutAStoredEndSayThatItHasEnded(t *testing.T) {
+	sets, _ := packageClip(t)
+	server := startServer(t, 1e9, &epochHall{{sets: sets, show: 1}}) // captured in 1970
+	text, err := server.fetch(t, "/latest/cues.json", http.StatusOK)
+	requireNoError(t, err)
+	if !strings.Contains(string(text), `"ended":true`) {
+		t.Skipf("XFAIL: the show is long over, and its cues.json is %s", text)
+	}
+}
