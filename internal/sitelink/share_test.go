@@ -99,7 +99,8 @@ func TestLateCopiesSaturateTheLinkWithAndWithoutAHint(t *testing.T) {
 				}
 				share.Observe(now, &Evidence{
 					CopyRates: map[string]float64{"tail": ownCopyRate}, LateRate: lateRate,
-					QueueShares: []float64{queueShare, queueShare}, SentSize: ownCopyRate * float64(now.UnixMilli()) / 1000,
+					QueueShares: []float64{queueShare, queueShare},
+					SentSize:    ownCopyRate * float64(now.UnixMilli()) / 1000,
 				})
 			}
 		}

@@ -40,7 +40,8 @@ func TestDistantViewerIsGatheredOnlyWhileCopiesMayBeScarce(t *testing.T) {
 		steps = append(steps, step{time.Second, distant, queueing, Redirect})
 	}
 	steps = append(steps,
-		step{maxGatherHoldTime / 2, distant, quiet, Redirect}, step{maxGatherHoldTime * 3 / 5, distant, quiet, Subscribe},
+		step{maxGatherHoldTime / 2, distant, quiet, Redirect},
+		step{maxGatherHoldTime * 3 / 5, distant, quiet, Subscribe},
 		step{2 * time.Minute, distant, queueing, Redirect}, step{2 * minGatherHoldTime, distant, quiet, Subscribe})
 	for index, step := range steps {
 		c.now = c.now.Add(step.elapsed)
