@@ -91,3 +91,26 @@ Polling counts as idle time in the guest, so the relays' measurements stay true.
 
 Two questions remain before a full-size run. Does the gain last for 330 s on 46 hosts, where several of them share a physical machine (`full-scale-third.yaml`)?
 And does this release carry browsers over several hosts at all (a quarter of `browsers-tenth.yaml` on 21 hosts)?
+
+### Polling removes the delay, but some hosts are really short
+
+Both rehearsals ran on de2117eb, or a few commits before it, on hosts that were not selected, with `POLL_FOR_S=330`. They cost 76 core-hours, and the probe and the comparison 31.
+
+| Run | Verdict | Excused | Missed | Edge hosts that lost a quarter for 10 s |
+| --- | --- | --- | --- | --- |
+| `full-scale-third`, seed 7433, 6 edges on a host | Void; every limit met. 98% were admitted after 47 s and had their rendition after 84 s | 0.0067 | 10,361 of 133 million; 68 sessions lowered | 3 of 33, against 31 to 72% in the last four full runs |
+| A quarter of `browsers-tenth`, seed 7434 | Failed: goodput 0.877, part delay p99 1.15 s, 1,835 node-seconds of 1,600 | 0.0034 | 925 of 10 million; 1 session dropped | 0 of 15 |
+
+| Finding | Evidence | Consequence |
+| --- | --- | --- |
+| Two of 33 edge hosts kept only 2.3 and 3.3 cores, although their cores never halted | They had 90% of the excused time, and 80% of the misses were at their relays. Both saturated, one in the surge and one when its cloud relay filled | My conclusion from the probe was too strong: its 3 s were too short to meet such a host. The full runs put 3.7 edges on a host, not 6 |
+| The browsers' misses were at long-tail streams from 92 to 104 s | The only host of sellers lost 5 of its cores then, and its workers stalled for 1.3 s | `browsers-tenth` gets six such hosts |
+| The quarter needs its whole quota | `vokalo plan` predicts 1,834 node-seconds for it. The reserve for one relay is four times the share that it is in the real file | Its goodput and cost do not answer for the real file |
+
+An edge with its viewers takes about 0.37 cores of a host, and a cloud relay 0.85, of which the batcher and the tunnel are nearly half.
+
+| Option | Outcome |
+| --- | --- |
+| Viewers on hosts of their own | Not run. Every packet would cross the tunnel, so twice the hosts would each need about what one needs now. The same hosts with half of the edges each need less |
+| A longer batch interval, or holding segments and acks for several intervals | Not built. It saves an estimated 0.1 to 0.3 cores of a host. But round trips would exceed the 45 ms at which a relay treats a viewer as distant, so the run would measure another case |
+| Admit less on a host with much steal time | Not built. A guest cannot tell the delay of wake-ups from a real shortage until it is saturated, and a third to two thirds of halting hosts have that delay. One of the two hosts went from 0.8 to 3.9 stolen cores in 2 s, with full edges |
