@@ -57,6 +57,9 @@ func (w *Worker) sendHeartbeats(now time.Time) {
 			w.SetTimer(&w.heartbeatTask, dueAt)
 			return false
 		}
+		if w.GetHeartbeatMode(w.table.Now()) == healthscore.HeartbeatsOff { // the process has stalled within this batch
+			return true
+		}
 		v.isPrompt = mode == healthscore.HeartbeatsPrompt && !v.cursor.hasParts && now.Sub(v.mediaAt) < maxPromptSilence
 		heartbeat := wire.Heartbeat{Interrupted: v.feed.status.State == wire.StateInterrupted, IsPrompt: v.isPrompt}
 		w.records, v.deferred = heartbeat.AppendFrame(append(w.records[:0], v.deferred...)), nil

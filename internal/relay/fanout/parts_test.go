@@ -383,6 +383,21 @@ func TestPartsKeepOrderAcrossResumes(t *testing.T) {
 	}
 }
 
+func TestHeartbeatsEndWithinABatch(t *testing.T) {
+	e := newVirtualEdge(t, nil)
+	first, second := e.attachViewer(false), e.attachViewer(false)
+	countWrites := func() int { return len(first.writes) + len(second.writes) }
+	e.worker.GetHeartbeatMode = func(time.Time) healthscore.HeartbeatMode {
+		if countWrites() > 0 {
+			return healthscore.HeartbeatsOff
+		}
+		return healthscore.HeartbeatsUsual
+	}
+	if e.run(2 * wire.HeartbeatInterval); countWrites() != 1 {
+		t.Errorf("%d heartbeats were sent, expected 1", countWrites())
+	}
+}
+
 func TestOverdueSegmentIsFollowedByHeartbeatsOfTheRelaysMode(t *testing.T) {
 	for mode, expectedCount := range map[healthscore.HeartbeatMode]int{
 		healthscore.HeartbeatsUsual: 2, healthscore.HeartbeatsPrompt: 3, healthscore.HeartbeatsOff: 0,

@@ -17,7 +17,7 @@ import (
 // Worker is the viewers of one delivery.Worker, whose lock its own methods need.
 type Worker struct {
 	*delivery.Worker
-	// GetHeartbeatMode is asked before each batch of heartbeats.
+	// GetHeartbeatMode is asked before each heartbeat.
 	GetHeartbeatMode func(now time.Time) healthscore.HeartbeatMode
 
 	table *live.Table
