@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -63,6 +64,43 @@ func TestViewerOfACollapsedRelayIsLoweredAlthoughThatAnswersProbes(t *testing.T)
 	}
 }
 
+// isFoundDown reports whether resumes from the relay with index show it as down within minProbeTimeout.
+func (c *lossCluster) isFoundDown(index int) bool {
+	for range minProbeTimeout/VerdictPollInterval + 1 {
+		c.relay.JudgeFailover(c.now, &c.newResume(index).Client)
+		c.answerProbes()
+		c.now = c.now.Add(VerdictPollInterval)
+	}
+	return c.relay.IsDown(c.getNode(index).ID)
+}
+
+func TestAnswerToASampleDoesNotExtendThePeersNextProbe(t *testing.T) {
+	c := newLossCluster(1, 1)
+	c.addRelays(c.silent, 2)
+	c.countLowered(2, 2) // the rest of their region is sampled, and answers
+	c.advance(TickInterval)
+	if c.addRelays(c.silent, 3); !c.isFoundDown(2) {
+		t.Errorf("edge-2 is not down after %v of silence", minProbeTimeout)
+	}
+}
+
+func TestViewersThatLeaveInAPauseDoNotExtendProbes(t *testing.T) {
+	for _, hasPaused := range []bool{true, false} {
+		c := newLossCluster(1, 1)
+		if hasPaused {
+			c.now = c.now.Add(time.Second)
+		}
+		c.tick()
+		for _, entry := range slices.Collect(c.relay.ledger.ListViewers()) {
+			c.relay.Release(entry)
+		}
+		c.advance(time.Second)
+		if c.addRelays(c.silent, 1); c.isFoundDown(0) != hasPaused {
+			t.Errorf("hasPaused = %t: edge-0 is down after %v: %t", hasPaused, minProbeTimeout, !hasPaused)
+		}
+	}
+}
+
 func TestStalledPeerDoesNotExtendTheProbesOfOthers(t *testing.T) {
 	for _, isDemoted := range []bool{true, false} {
 		c := newLossCluster(1, 1)
@@ -84,13 +122,9 @@ func TestStalledPeerDoesNotExtendTheProbesOfOthers(t *testing.T) {
 		}
 		c.addRelays(c.silent, 1)
 		c.relay.JudgeFailover(c.now, &c.newResume(0).Client)
+		c.answerProbes()
 		reportLate(c.now, true)
-		for range minProbeTimeout / VerdictPollInterval {
-			c.now = c.now.Add(VerdictPollInterval)
-			c.relay.JudgeFailover(c.now, &c.newResume(0).Client)
-			c.answerProbes()
-		}
-		if !c.relay.IsDown("edge-0") {
+		if !c.isFoundDown(0) {
 			t.Errorf("isDemoted = %t: edge-0 is not down after %v of silence", isDemoted, minProbeTimeout)
 		}
 	}

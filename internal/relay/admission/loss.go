@@ -161,7 +161,7 @@ func (c *Controller) probeLeftRelays(now time.Time, client *Client) (named []*pr
 		}
 	}
 	for _, p := range named {
-		if p.namedAt = now; client.Handoff == wire.HandoffUpstreamLost {
+		if p.namedAt, p.leftAt = now, now; client.Handoff == wire.HandoffUpstreamLost {
 			p.cutOffAt = now
 			continue
 		}

@@ -14,7 +14,7 @@ const (
 	probeTimeoutFactor = 3
 	// Viewers that return from an outage of their own congest their relays, which then lose probes. So a peer that has
 	// answered for viewers that left it, within congestionTime, gets congestedProbeTimeout. So does every peer while
-	// this relay has suddenly lost viewers itself, which no failure of other relays causes.
+	// this relay has suddenly lost viewers without having paused, which no failure of other relays causes.
 	congestionTime        = 4 * time.Second
 	congestedProbeTimeout = 1250 * time.Millisecond
 	// probeInterval is the least time between two probes of a peer. The second one makes up for a lost packet.
@@ -41,7 +41,8 @@ type probe struct {
 	isRefused, isDown bool
 
 	namedAt   time.Time // by a viewer that has left it, or by the choice of a sample
-	clearedAt time.Time // when it last answered after that
+	leftAt    time.Time // the same without samples
+	clearedAt time.Time // when it last answered after leftAt
 	cutOffAt  time.Time // when it last handed a viewer off for lack of an upstream
 	// recoveredAt is when it last answered after being down.
 	recoveredAt time.Time
@@ -115,7 +116,7 @@ func (c *Controller) startProbe(now time.Time, p *probe) {
 // recordAnswer notes that p has answered the attempt of startedAt. A slow answer of a peer that has stalled says
 // nothing about the network, and must not extend the timeouts of the others.
 func (t *probeTable) recordAnswer(p *probe, startedAt, now time.Time) {
-	if now.Sub(p.namedAt) < ProbeTimeout && !p.isDown {
+	if now.Sub(p.leftAt) < ProbeTimeout && !p.isDown {
 		p.clearedAt = now
 	}
 	if p.isDown {
@@ -148,7 +149,8 @@ func (c *Controller) updateProbes(now time.Time) {
 
 func (c *Controller) getProbeTimeout(p *probe) time.Duration {
 	timeout := max(minProbeTimeout, probeTimeoutFactor*c.probes.answerDuration)
-	if p.unansweredSince.Sub(p.clearedAt) < congestionTime || c.hasSuddenLoss() {
+	hasUnexplainedLoss := c.hasSuddenLoss() && !c.health.monitor.IsBetweenPauses(c.tickedAt)
+	if p.unansweredSince.Sub(p.clearedAt) < congestionTime || hasUnexplainedLoss {
 		return max(timeout, congestedProbeTimeout)
 	}
 	return timeout
