@@ -9,6 +9,7 @@
 **Suspected cause, not traced.** Once live ingest is over a second late, repair fetches segments that are about to arrive. The live copy is then a repeat, which costs a lookup and a read. At its least rate, repair copies about 64 small records a second.
 
 **Fix.** A session now fetches nothing while the write queue is half full, and fetches a refused record again instead of ending. That removes the first kind of restart.
+The first version of the pause looked for no missing record, so a paused hall that lacked some reported that it was in sync. A second reader found that; `TestPausedSessionIsInSyncOnlyWithoutAMissingRecord` covers it.
 
 **What remains.** A starved hall repairs at the pacer's least rate, since live ingest has the CPU first. If it misses records faster than that, its peer's change log overflows, and the inventory is compared again.
 What was copied stays copied. Acks of the missed segments wait until the load falls. The reduced `full-scale.yaml` was not run again.

@@ -106,11 +106,11 @@ func (t *copyTask) start(ranges []store.Range, selectKeys keySelector) {
 	t.ranges, t.selectKeys, t.recordLimit, t.largestSize = ranges, selectKeys, 0, 0
 }
 
-// retry selects key once more, after the other ranges.
-func (t *copyTask) retry(key store.Key) {
+// newRetryRange returns a range in which key, which a task has selected, is selected again.
+func newRetryRange(key store.Key) store.Range {
 	keys := key.Range()
-	keys.Digest = 1 // visitMissing then also selects a record that was fetched for a comparison
-	t.ranges = append(t.ranges, keys)
+	keys.Digest = 1 // visitMissing then also selects a record that was selected for a comparison
+	return keys
 }
 
 func (t *copyTask) isDone() bool { return len(t.ranges) == 0 && t.unsyncedCount.Load() == 0 }
@@ -190,8 +190,11 @@ func (s *Session) planPoll(now time.Time) Request {
 func (s *Session) planFetch(task *copyTask, now time.Time) (Request, error) {
 	r := s.repairer
 	freeBytes := maxUnsyncedBytes - r.unsyncedBytes.Load()
-	if len(task.ranges) == 0 || freeBytes < maxUnsyncedBytes/2 || r.Store.GetActivity().QueueShare >= maxQueueShare {
+	if len(task.ranges) == 0 || freeBytes < maxUnsyncedBytes/2 {
 		return Request{}, nil
+	}
+	if r.Store.GetActivity().QueueShare >= maxQueueShare {
+		return Request{}, s.skipPresentKeys(task)
 	}
 	rate := min(r.Budget.GetSpareRate(now), r.Pacer.GetRate(now, history.ClassRepair))
 	// Requests grow gradually, since the first records may be metadata and so understate the size.
@@ -207,6 +210,16 @@ func (s *Session) planFetch(task *copyTask, now time.Time) (Request, error) {
 	}
 	s.requested = missing
 	return request, err
+}
+
+// skipPresentKeys advances a paused task to its first missing key, so that IsInSync stays true only if there is none.
+func (s *Session) skipPresentKeys(task *copyTask) error {
+	missing, rest, err := findKeys(s.repairer.Store, task.ranges, 1, task.selectKeys)
+	if task.ranges = rest; len(missing) > 0 {
+		task.ranges = append([]store.Range{newRetryRange(missing[0])}, rest...)
+		s.hasBacklog.Store(s.hasBacklog.Load() || task == &s.changes)
+	}
+	return err
 }
 
 // HandleStatus takes the answer to RequestStatus.
@@ -252,7 +265,7 @@ func (s *Session) HandleRecord(record *store.Record, now time.Time) {
 		s.peer.Wake()
 	}
 	if err := r.Store.Append(record, complete); errors.Is(err, store.ErrBusy) {
-		task.retry(record.Key())
+		task.ranges = append(task.ranges, newRetryRange(record.Key()))
 		complete(errRetried)
 	} else if err != nil {
 		complete(err)

@@ -73,14 +73,15 @@ func newCopyTest(t *testing.T) *copyTest {
 		OnRepaired: func(*store.Record) {}, Logger: logger,
 		Checkpoints: checkpoint.NewKeeper(checkpoint.Options{OnChange: func() {}, Logger: logger}),
 	})
-	c.session = repairer.StartSession(Peer{ID: "peer", Wake: func() { alarm.Signal(c.wake) }}, c.now)
+	peer := Peer{ID: "peer", GetStaleness: func() time.Duration { return 0 }, Wake: func() { alarm.Signal(c.wake) }}
+	c.session = repairer.StartSession(peer, c.now)
 	return c
 }
 
 // answerRequests answers until the session has no request and no append in progress.
 func (c *copyTest) answerRequests() (fetchedCount int) {
 	for {
-		isIdle := c.session.inventory.unsyncedCount.Load() == 0
+		isIdle := c.session.inventory.unsyncedCount.Load()+c.session.changes.unsyncedCount.Load() == 0
 		request, err := c.session.NextRequest(c.now)
 		switch {
 		case err != nil:
@@ -134,4 +135,22 @@ func TestSessionFetchesNothingWhileTheWriteQueueIsHalfFull(t *testing.T) {
 	c.local.queueShare = 0.1
 	c.answerRequests()
 	c.requireCaughtUp()
+}
+
+func TestPausedSessionIsInSyncOnlyWithoutAMissingRecord(t *testing.T) {
+	for last, isInSync := range map[uint64]bool{recordCount: true, recordCount + 3: false} {
+		c := newCopyTest(t)
+		c.answerRequests()
+		c.local.queueShare = 0.5
+		c.session.HandleChanges([]store.Range{{Stream: store.HashStream("shop"), First: 1, Last: last}})
+		c.answerRequests()
+		c.answerRequests()
+		if c.session.repairer.IsInSync() != isInSync {
+			t.Errorf("with changes up to %d, IsInSync is %t", last, !isInSync)
+		}
+		c.local.queueShare = 0
+		if fetchedCount := c.answerRequests(); uint64(fetchedCount) != last-recordCount {
+			t.Errorf("after the pause %d records were fetched, expected %d", fetchedCount, last-recordCount)
+		}
+	}
 }
