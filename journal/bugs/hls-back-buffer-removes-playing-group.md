@@ -6,7 +6,7 @@
 
 **Cause:** hls.js was told to keep 10 s behind the position, and a removal extends to the next keyframe.
 
-**Fix:** The player sets `backBufferLength` so that it reaches the keyframe of the current frame.
+**Fix:** The player keeps the media back to the keyframe of the current frame. It first set `backBufferLength` for that, and now [removes media itself](hls-removal-stalls-parts.md).
 
 **Cost:** The browser keeps up to a keyframe interval and a few seconds.
 

@@ -47,8 +47,9 @@ const BUFFER_END_SECONDS = 0.15;
 /** Keeps a seek inside its segment, whose audio may start after its video. */
 const SEEK_MARGIN_SECONDS = 0.1;
 const BACK_BUFFER_SECONDS = 10;
-/** Covers the time between an append and the next removal. */
+/** Keeps a removal away from the keyframe that the current frame needs. */
 const BACK_BUFFER_MARGIN_SECONDS = 3;
+const REMOVAL_TIMEOUT_MS = 200;
 const WATCHDOG_INTERVAL_MS = 500;
 /** Playback has failed if its position stands still while the playlist advances by this many segments. */
 const MAX_STALLED_SEGMENT_COUNT = 10;
@@ -105,7 +106,7 @@ export class LibraryPlayback {
       lowLatencyMode: true, // without it, a blocking reload is sent up to a segment late
       autoStartLoad: false,
       maxLiveSyncPlaybackRate: 1,
-      backBufferLength: BACK_BUFFER_SECONDS,
+      backBufferLength: Infinity, // see #trimBackBuffer
       startLevel: this.#variant,
       testBandwidth: false,
     });
@@ -210,12 +211,14 @@ export class LibraryPlayback {
     if (frag?.sn === "initSegment") {
       this.#timescales = loading.then((body) => findTimescales(viewBytes(body))).catch(() => []);
     } else if (frag) {
-      const fragments = viewBytes(await loading);
+      const startsSegment = !part?.index;
+      const [body] = await Promise.all([loading, startsSegment && this.#trimBackBuffer()]);
+      const fragments = viewBytes(body);
       if (!this.#origins.has(frag.cc)) {
         delayLeadingVideo(await this.#timescales, fragments, (part ?? frag).start === 0);
       }
       this.#overlap.recordLoad(frag.sn, Boolean(part));
-      this.#updateBackBuffer(part ?? frag, startsWithKeyframe(fragments));
+      this.#recordKeyframe((part ?? frag).start, startsWithKeyframe(fragments));
     }
     return loading;
   }
@@ -395,11 +398,10 @@ export class LibraryPlayback {
   }
 
   /**
-   * Removal extends to the next keyframe, so it must stop short of the one that the current frame needs.
-   * @param {Fragment | Part} media that was loaded
+   * @param {number} start of media that was loaded
    * @param {boolean} isKeyframe it starts with one
    */
-  #updateBackBuffer({ start, end }, isKeyframe) {
+  #recordKeyframe(start, isKeyframe) {
     const times = this.#keyframeTimes;
     if (isKeyframe || times.length === 0) {
       times.push(start);
@@ -407,7 +409,23 @@ export class LibraryPlayback {
     while (times[1] < this.#context.video.currentTime - BACK_BUFFER_MARGIN_SECONDS) {
       times.shift();
     }
-    this.#hls.config.backBufferLength = Math.max(end - times[0] + BACK_BUFFER_MARGIN_SECONDS, BACK_BUFFER_SECONDS);
+  }
+
+  /**
+   * Removes old media, and must resolve before hls.js gets a segment's first bytes. If a removal ends while a part is
+   * loaded and not yet appended, hls.js forgets that segment's earlier parts, and then loads nothing for 2 s.
+   * Removal extends to the next keyframe, so it stops short of the one that the current frame needs.
+   */
+  async #trimBackBuffer() {
+    const { library, video } = this.#context;
+    const [keyframeTime = 0] = this.#keyframeTimes;
+    const endOffset = Math.min(keyframeTime - BACK_BUFFER_MARGIN_SECONDS, video.currentTime - BACK_BUFFER_SECONDS);
+    if (video.buffered.length === 0 || endOffset <= video.buffered.start(0)) {
+      return;
+    }
+    const removal = new Promise((resolve) => this.#hls.once(library.Events.BUFFER_FLUSHED, resolve));
+    this.#hls.trigger(library.Events.BUFFER_FLUSHING, { startOffset: 0, endOffset, type: null });
+    await Promise.race([removal, sleep(REMOVAL_TIMEOUT_MS)]);
   }
 
   /**
