@@ -269,7 +269,7 @@ func (s *Server) buildMultivariant(
 ) (*multivariant, sessionName) {
 	holders := s.getRelayIndex().chooseHolders(&s.Self, j.claim, j.query.Get("via"))
 	name := sessionName{ticket: ticket, holders: formatHolders(holders), segmentRelay: formatNodeHash(&s.Self)}
-	m := &multivariant{renditions: renditions[:j.claim.requested+1], startBitrate: j.getStartBitrate()}
+	m := &multivariant{renditions: renditions[:j.claim.requested+1], startBitrate: j.getStartBitrate(renditions)}
 	m.setHolders(s.Keys, j.Stream, name, holders)
 	if holders[0].ID != s.Self.ID {
 		return m, sessionName{}

@@ -12,19 +12,25 @@ import (
 // the mean round trip and the transfer then exceed a part's duration.
 const longRoundTrip = 120 * time.Millisecond
 
+// From distantRoundTrip on, the rounds of slow start for a high rendition's first segment delay the picture noticeably.
+const distantRoundTrip = 45 * time.Millisecond
+
 func (j *join) isPathLong() bool { return j.path.MinRoundTrip >= longRoundTrip }
 
-// getStartBitrate returns what slow start delivers on a long path, and otherwise 0.
-func (j *join) getStartBitrate() int {
-	if !j.isPathLong() {
+// getStartBitrate returns what slow start delivers, on a long path or if the granted one of renditions would need
+// more on a distant one. Otherwise it returns 0.
+func (j *join) getStartBitrate(renditions []segment.Rendition) int {
+	bitrate := int(8 * j.path.GetInitialRate())
+	isStartSlow := j.path.MinRoundTrip >= distantRoundTrip && renditions[j.claim.granted].Bitrate > uint64(bitrate)
+	if !j.isPathLong() && !isStartSlow {
 		return 0
 	}
-	return int(8 * j.path.GetInitialRate())
+	return bitrate
 }
 
 // chooseStartVariant returns the variant that a player which follows the start bitrate requests first.
 func (j *join) chooseStartVariant(renditions []segment.Rendition) int {
-	variant, maxBitrate := j.claim.requested, uint64(j.getStartBitrate())
+	variant, maxBitrate := j.claim.requested, uint64(j.getStartBitrate(renditions))
 	for variant > 0 && maxBitrate > 0 && renditions[variant].Bitrate > maxBitrate {
 		variant--
 	}
