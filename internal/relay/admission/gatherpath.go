@@ -3,6 +3,7 @@ package admission
 import (
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/relay/ledger"
 	"github.com/vokalo-live/vokalo/internal/sitelink"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
@@ -14,6 +15,12 @@ const (
 	minCostlyRoundTrip = 10 * time.Millisecond
 	// From minDistantRoundTrip on, a redirect takes about a quarter of a second or more.
 	minDistantRoundTrip = 45 * time.Millisecond
+	// A distant newcomer may exceed its limit by allowanceShare of the failover reserve for each minDistantRoundTrip
+	// of its round trip, up to maxAllowanceShare.
+	allowanceShare    = 0.1
+	maxAllowanceShare = 0.3
+	// It may also take what is held for offline viewers, up to maxOfflineHoldShare of that reserve.
+	maxOfflineHoldShare = 0.25
 	// Copies may take maxCopyShare of the central relays' links.
 	maxCopyShare = 0.5
 	// Copies below idleCopyShare of those links are taken not to fill a site's link that has no measurement.
@@ -69,4 +76,13 @@ func (c *Controller) prefersOwnCopy(n *newcomer) bool {
 func (c *Controller) sparesRedirect(n *newcomer) bool {
 	hasQueue := n.Waited > 0 || c.queue.total.rate > 0 || c.cluster.queuedRatePerRelay > 0
 	return n.RoundTrip >= minDistantRoundTrip && n.rendition == 0 && !hasQueue && !c.ledger.IsLate()
+}
+
+// getRedirectAllowance returns the rate by which n, for which sparesRedirect holds, may exceed its limit. It is at most
+// what this relay could spill, so the refill can restore the reserve by handoffs, which delay no picture.
+func (c *Controller) getRedirectAllowance(n *newcomer) float64 {
+	reserveRate := c.cluster.reserveShare * c.ledger.GetViewerTotal().Rate
+	share := min(allowanceShare*float64(n.RoundTrip)/float64(minDistantRoundTrip), maxAllowanceShare)
+	offlineRate := min(c.ledger.SumHolds(ledger.HoldOfflineViewers), maxOfflineHoldShare*reserveRate)
+	return min(share*reserveRate+offlineRate, c.cluster.spillRate)
 }

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -105,6 +106,46 @@ func TestDistantNewcomerNeedsOnlyItsOwnRateUnlessOthersWait(t *testing.T) {
 			if action := relay.AdmitViewer(c.now, &request).Action; action != step.expected {
 				t.Errorf("%s: at step %d, the action is %v, expected %v", name, index, action, step.expected)
 			}
+		}
+	}
+}
+
+func TestDistantNewcomersExceedTheLimitOnlyWhileOtherRelaysHaveCapacity(t *testing.T) {
+	const lowRate = 0.001 * testRate
+	for name, test := range map[string]struct {
+		roundTrip                   time.Duration
+		isClusterFull               bool
+		offlineShare, expectedShare float64 // of the reserve
+	}{
+		"near":                      {roundTrip: minDistantRoundTrip - 1},
+		"distant":                   {roundTrip: minDistantRoundTrip, expectedShare: allowanceShare},
+		"very distant":              {roundTrip: time.Second, expectedShare: maxAllowanceShare},
+		"full cluster":              {roundTrip: time.Second, isClusterFull: true},
+		"small hold":                {roundTrip: time.Second, offlineShare: 0.2, expectedShare: maxAllowanceShare},
+		"hold beyond the allowance": {roundTrip: time.Second, offlineShare: 0.7},
+	} {
+		c := newTestCluster(12, 1)
+		relay := c.relays["edge-0"]
+		for id, other := range c.relays {
+			for (other == relay || test.isClusterFull) && other.GetFree(ledger.PriorityCrowd) > 0 {
+				c.addViewer(id, "viewer", ledger.KindViewer, lowRate)
+			}
+		}
+		request := ViewerRequest{Client: Client{Stream: "star", Pinned: true}, Rates: []float64{lowRate}}
+		request.Cost.Kind, request.RoundTrip = ledger.KindViewer, test.roundTrip
+		for range 10 * releaseHoldTicks {
+			relay.popularity.record(topology.HashString("star"))
+			c.tick()
+		}
+		fullRate := relay.GetReserved()
+		reserveRate := relay.cluster.reserveShare * fullRate
+		relay.ledger.SetHold(ledger.Hold{
+			Reason: ledger.HoldOfflineViewers, Rate: test.offlineShare * reserveRate, BlockedPriorities: ledger.NewClientLoad,
+		})
+		for relay.AdmitViewer(c.now, &request).Action == Admit {
+		}
+		if share := (relay.GetReserved() - fullRate) / reserveRate; math.Abs(share-test.expectedShare) > 0.04 {
+			t.Errorf("%s: newcomers took %.2f of the reserve, expected %.2f", name, share, test.expectedShare)
 		}
 	}
 }

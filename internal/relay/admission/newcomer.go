@@ -143,6 +143,7 @@ func (c *Controller) hasCapacityForNewcomer(n *newcomer, revocableRate float64) 
 	free := c.getFree(n.priority) + revocableRate
 	if c.sparesRedirect(n) {
 		requiredRate = min(requiredRate, cost.Rate)
+		free += c.getRedirectAllowance(n)
 	}
 	if c.isOvertaking(n) {
 		free -= c.getOlderTicketsHold()
