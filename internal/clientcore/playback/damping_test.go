@@ -157,6 +157,25 @@ func TestDistantViewerMovesOnlyIfItHasKeptUpOrIsFarTooSlow(t *testing.T) {
 	}
 }
 
+func TestDistantViewerThatIsSkippedForItsBacklogHasNotKeptUp(t *testing.T) {
+	for reason, isMoveExpected := range map[segment.GapReason]bool{segment.GapSlowConsumer: false, segment.GapSource: true} {
+		h := newHarness(t, Config{Entries: []string{"http://a"}})
+		h.connectAfter("http://a", 2*longRoundTrip)
+		h.advanceBy(4 * longRoundTrip)
+		h.accept("http://a", "http://f")
+		refuse := func(attempt *Connection) { h.refuse(attempt, queued) }
+		for range 10 {
+			deliverStream(h, 3*time.Second, func(string) time.Duration { return 800 * time.Millisecond }, refuse)
+			skipped := h.machine.config.Request.After + 1
+			h.send("http://a", wire.AppendGap(nil, segment.Gap{First: skipped, Last: skipped, Reason: reason}))
+		}
+		moves := deliverStream(h, time.Minute, func(string) time.Duration { return 1400 * time.Millisecond }, refuse)
+		if hasMoved := len(moves) > 0; hasMoved != isMoveExpected {
+			t.Errorf("after gaps with reason %v, the viewer moved at %v", reason, moves)
+		}
+	}
+}
+
 func TestViewerStaysIfItKeepsUpOrTheBroadcasterIsLate(t *testing.T) {
 	h := startPlaying(t)
 	// One segment in four takes 1.8 s.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/clientcore/race"
+	"github.com/vokalo-live/vokalo/internal/segment"
 	"github.com/vokalo-live/vokalo/internal/timing"
 )
 
@@ -26,6 +27,8 @@ const (
 	// session's records have arrived minSurplus faster than they play.
 	longRoundTrip = 45 * time.Millisecond
 	minSurplus    = time.Second
+	// Gaps lower the surplus to no less than -maxGapDeficit, so a path that has recovered shows that within seconds.
+	maxGapDeficit = 5 * time.Second
 )
 
 // lagMonitor detects a connection that carries media more slowly than it plays, although bytes keep arriving. It
@@ -67,6 +70,14 @@ func (l *lagMonitor) recordPiece(duration, roundTrip time.Duration, receivedSize
 	}
 	projected := float64(l.transferTime) * float64(size) / float64(max(receivedSize, 1))
 	return l.transferTime >= minTransferTime && projected > float64(maxProjectedLag+duration-l.lag)
+}
+
+// recordGap counts a skip for the viewer's backlog against a session that has not yet kept up. The transfer times alone
+// leave out the wait for each record's first byte, which on a full path is a large share of a part's duration.
+func (l *lagMonitor) recordGap(gap segment.Gap) {
+	if gap.Reason == segment.GapSlowConsumer && l.surplus < minSurplus && l.surplus > -maxGapDeficit {
+		l.surplus = max(l.surplus-timing.NominalSegmentDuration, -maxGapDeficit)
+	}
 }
 
 // isPathFull reports whether a long path has so far carried the session more slowly than it plays.

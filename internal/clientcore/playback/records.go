@@ -64,6 +64,7 @@ func (m *Machine) handlePiece(now time.Duration, connection *Connection, next pi
 		m.failureCount = 0
 		m.observer.OnGap(gap)
 		m.chooser.recordGap(now, gap)
+		m.lag.recordGap(gap)
 		m.followPath(now, true)
 	case wire.TypeHeartbeat:
 		m.failureCount = 0

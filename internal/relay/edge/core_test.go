@@ -31,15 +31,16 @@ var liveStatus = wire.Status{State: wire.StateLive, Broadcast: segment.Broadcast
 // testViewer is an edge.Connection that keeps what it is sent.
 type testViewer struct {
 	*edge.Session
-	rendition int
-	path      delivery.Path
-	records   []wire.Session
-	handoffs  []wire.Handoff
+	rendition   int
+	path        delivery.Path
+	records     []wire.Session
+	handoffs    []wire.Handoff
+	hasFullPath bool
 }
 
 func (v *testViewer) GetRendition() int          { return v.rendition }
 func (v *testViewer) HasUnsentRecords() bool     { return false }
-func (v *testViewer) IsPathFull() bool           { return false }
+func (v *testViewer) IsPathFull() bool           { return v.hasFullPath }
 func (v *testViewer) MeasurePath() delivery.Path { return v.path }
 
 func (v *testViewer) Upgrade(rendition uint8)      { v.rendition = int(rendition) }
@@ -321,6 +322,19 @@ func TestViewerThatStaysLateIsMoved(t *testing.T) {
 		}
 		if !slices.Equal(times, test.expectedTimes) || c.getCounter(t, "vokalo_viewer_handoffs_total", "late") != float64(len(times)) {
 			t.Errorf("%s: handed off at %v s, expected %v", name, times, test.expectedTimes)
+		}
+	}
+}
+
+func TestLateViewerStaysWhileItsLongPathIsFull(t *testing.T) {
+	c := newTestCore(t)
+	v := c.joinMany("star", 1)[0]
+	for second := range 10 {
+		c.setPeer("peer", linkRate)
+		v.hasFullPath = second < 9
+		v.HandleLateWrite(c.now.Add(time.Duration(second)*time.Second), false)
+		if isMoved := len(v.handoffs) > 0; isMoved == v.hasFullPath {
+			t.Fatalf("at %d s, hasFullPath is %v and the handoffs are %v", second, v.hasFullPath, v.handoffs)
 		}
 	}
 }

@@ -110,6 +110,9 @@ func (s *Session) HandleLateWrite(now time.Time, isReceiverFull bool) {
 	if now.Sub(s.lateSince) < lateTime || now.Sub(s.lateMovedAt) < lateMoveInterval || s.isLeaving(now) {
 		return
 	}
+	if s.connection.IsPathFull() { // it would be as late elsewhere, and the move costs it two or three segments
+		return
+	}
 	if url, found := s.core.Admission.PickLateViewerTarget(s.entry.Rate); found {
 		s.lateMovedAt = now
 		s.sendHandoff(wire.Handoff{URL: url, Reason: wire.HandoffOverload}, lateHandoffLabel, now)
