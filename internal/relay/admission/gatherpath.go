@@ -81,6 +81,9 @@ func (c *Controller) sparesRedirect(n *newcomer) bool {
 // getRedirectAllowance returns the rate by which n, for which sparesRedirect holds, may exceed its limit. It is at most
 // what this relay could spill, so the refill can restore the reserve by handoffs, which delay no picture.
 func (c *Controller) getRedirectAllowance(n *newcomer) float64 {
+	if c.ledger.IsThrottled(n.priority) { // its free rate stays 0, however many are admitted
+		return 0
+	}
 	reserveRate := c.cluster.reserveShare * c.ledger.GetViewerTotal().Rate
 	share := min(allowanceShare*float64(n.RoundTrip)/float64(minDistantRoundTrip), maxAllowanceShare)
 	offlineRate := min(c.ledger.SumHolds(ledger.HoldOfflineViewers), maxOfflineHoldShare*reserveRate)

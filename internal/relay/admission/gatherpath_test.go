@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"fmt"
 	"math"
 	"testing"
 	"time"
@@ -146,6 +147,51 @@ func TestDistantNewcomersExceedTheLimitOnlyWhileOtherRelaysHaveCapacity(t *testi
 		}
 		if share := (relay.GetReserved() - fullRate) / reserveRate; math.Abs(share-test.expectedShare) > 0.04 {
 			t.Errorf("%s: newcomers took %.2f of the reserve, expected %.2f", name, share, test.expectedShare)
+		}
+	}
+}
+
+func TestThrottledRelayAdmitsNoDistantNewcomer(t *testing.T) {
+	for cause, throttle := range map[string]func(*testCluster, *Controller){
+		"pause": func(c *testCluster, relay *Controller) {
+			c.now = c.now.Add(2 * time.Second)
+			relay.Tick(c.now, &c.evidence)
+		},
+		"busy host": runOnBusyHost,
+	} {
+		c := newTestCluster(6, 1)
+		relay := c.relays["edge-0"]
+		for range 300 {
+			c.addViewer("edge-0", "viewer", ledger.KindViewer, testRates[0])
+		}
+		for range 40 {
+			c.tick()
+		}
+		throttle(c, relay)
+		request := ViewerRequest{Client: forStar(Client{}), Rates: testRates, RoundTrip: time.Second}
+		if action := relay.AdmitViewer(c.now, &request).Action; action != Redirect {
+			t.Errorf("%s: the action is %v, expected a redirect", cause, action)
+		}
+	}
+}
+
+func TestReserveHoldsAFailedRelaysViewersAfterASurgeOfDistantNewcomers(t *testing.T) {
+	for seed := range uint64(30) {
+		c := newTestCluster(3+int(seed%15), seed)
+		for isQueued := false; !isQueued; c.tick() {
+			for range 4 * len(c.relays) {
+				entry := fmt.Sprint("edge-", c.random.IntN(len(c.relays))*c.random.IntN(2))
+				_, decision := c.join(entry, ViewerRequest{Client: forStar(Client{}), Rates: testRates, RoundTrip: time.Second})
+				isQueued = isQueued || decision.Action == Queue
+			}
+		}
+		failed := c.relays["edge-0"]
+		failed.SetAccepting(false)
+		for range failed.ledger.GetViewerTotal().Count {
+			request := ViewerRequest{Client: forStar(Client{Resume: true}), Rates: testRates}
+			if id, decision := c.join(failed.PickFallbacks()[0], request); decision.Action != Admit {
+				t.Fatalf("seed %d: a resume got %+v from %s", seed, decision, id)
+			}
 		}
 	}
 }

@@ -18,6 +18,11 @@ func (l *Ledger) ScaleFree(freeRate float64) float64 {
 	return max(freeRate-l.penaltyShare*(l.GetReserved()+freeRate), 0)
 }
 
+// IsThrottled reports whether a health penalty or a busy host, and not only its own load, limits the relay at priority.
+func (l *Ledger) IsThrottled(priority Priority) bool {
+	return l.penaltyShare > 0 || l.GetFree(priority) < l.GetOwnFree(priority)
+}
+
 // scaleHeadroom applies the health factor to count further units of rate.
 func (l *Ledger) scaleHeadroom(priority Priority, count, rate float64) float64 {
 	if l.penaltyShare == 0 || priority >= PriorityKeep || rate <= 0 {
