@@ -51,7 +51,23 @@ The first two rows also differ in their cores. Through the page cache, `pread` t
 
 At 2.5 Gbit/s, 398 MB/s into each hall, all nine rounds failed: the archive fell behind, and in eight the p99 was 0.9 to 18 s. I took the shared disk for the cause, but three rounds with the logs in memory were worse.
 The worst rounds uploaded the least, 16 MB/s, so the uploads' own load is not the cause. A hall that is behind frees nothing, and this virtual machine is slow to back [new blocks and pages](store.md#a-disk-with-two-speeds), which would sustain the state.
-That is a guess. The control, a round without an archive that frees nothing, was not run, and a fault of the archive is not ruled out.
+That was a guess, so the benchmark now prints the CPU, the disk and the pacer's rate of each round.
+
+**On an idle machine** of 32 cores, with `-rounds 1`, alternately before and after repair learned to pause for a full write queue:
+
+| Repair | p99 alone, s | With the archive | Disk writes alone, MB/s | With the archive | Archived, MB/s |
+| --- | --- | --- | --- | --- | --- |
+| Before | 24.5, 15.8, 22.8 | 23.7, 24.3, 23.9 | 444, 503, 514 | 521, 526, 508 | 43, 45, 34 |
+| After | 23.9, 24.2, 23.2 | 23.8, 11.9, 14.5 | 636, 652, 469 | 658, 548, 516 | 54, 119, 55 |
+
+The two halls need 796 MB/s, and the disk was 68 to 99% busy. The halls and the load used 1.7 to 2.4 cores, and SeaweedFS 0.5 to 1.4. So the disk is the limit, with or without an archive, and the pacer rightly holds the uploads back.
+Five of the six ratios were under 1.2 and meant nothing, so a round whose p99 exceeds 1 s without the archive is now void.
+
+**With the logs in memory,** at 1 Gbit/s on 4 cores, two rounds failed: p99 167 and 59 ms alone, 335 and 144 ms with the archive, which took 48 and 134 MB/s. In the first, uploads were 4% of the process's CPU profile.
+The second traced the pacer's inputs. SeaweedFS used 1.6 cores and the halls 1.7, the halls counted on 2.1 to 3 cores of which they needed 57 to 77%, and the pacer fell to 57 MB/s. The disk's share was under 0.25.
+Each hall counts the whole process as its own load, so the benchmark triples it. At 398 MB/s the same costs come to about 9 cores, which fits the earlier failure in memory on 10 cores. That is an extrapolation.
+
+**Not run:** `-directory /dev/shm` at 2.5 Gbit/s on the idle machine, where neither limit applies. Until then a further limit in the archive is not ruled out. No code of the archive was changed for speed.
 
 ## Not solved
 

@@ -32,6 +32,9 @@ connections and buffer fills are then counted into the cost of a response. A new
 The edge then counted on 0.6 cores. It gives recordings 70% of that and newcomers 80% of the rest, and priced a response at 135 µs while the crowd connected, against about 90 µs later. That admits 2,500. Nobody who was admitted stalled.
 It is the intended answer to a short CPU, and was left: a smaller margin would evict players instead.
 
+**An eviction.** With `-cores 4` on a busy machine, five of six runs finished all 3,000 at 102 to 109 µs, beside nginx's 94 to 98. The other cost 121 µs, and 431 players got 503, the first at its sixth segment.
+The ledger's limit was not logged in that run, so the cause is not traced.
+
 ## The tree
 
 An edge reads through the central relay that a hash of the segment's run names, on the link protocol, so the checksum and the token's check at the hall are unchanged. The clip's 20 segments left the halls 20 times.

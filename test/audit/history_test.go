@@ -94,12 +94,12 @@ type event struct {
 	Digest        uint64        `json:"digest,omitempty"`
 	Index         uint64        `json:"index,omitempty"` // of a part, or in a playlist
 	PayloadDigest uint64        `json:"payload_digest,omitempty"`
-	PrefixDigests []uint64      `json:"prefix_digests,omitempty"` // of a sent segment, or of a raised epoch, up to the end of each chunk
+	PrefixDigests []uint64      `json:"prefix_digests,omitempty"` // of a sent segment, up to the end of each chunk
 	Since         time.Duration `json:"since,omitempty"`
 	Duration      time.Duration `json:"duration,omitempty"`
 	IsResume      bool          `json:"resume,omitempty"`
 	Detail        string        `json:"detail,omitempty"`
-	Ladder        ladder        `json:"ladder,omitempty"` // of a sent segment
+	Ladder        ladder        `json:"ladder,omitempty"` // of a sent segment, or of a raised epoch
 	// A refusal has digests of the queue ticket that it issued and of the one that its request had.
 	Ticket     uint64        `json:"ticket,omitempty"`
 	SentTicket uint64        `json:"sent_ticket,omitempty"`

@@ -15,7 +15,7 @@ var scenarios = map[string]scenario{
 	"ladders":      {run: runLadders, coverage: "session backfill ended"},
 	"growth":       {run: runGrowth, coverage: "session listing"},
 	"deletion":     {run: runDeletion, coverage: "deleted on_disk listing"},
-	"restore":      {run: runRestore, coverage: "deleted listing", extraChecks: map[string]check{"hls_end": checkHLSEnds}},
+	"restore":      {run: runRestore, coverage: "deleted listing", extraChecks: restoreChecks},
 	"queue":        {run: runQueue, coverage: "refused:queued"},
 	"ladder-queue": {run: runLadderQueue, coverage: "refused:queued session"},
 	"hls-queue":    {run: runHLSQueue, coverage: "refused:queued hls_error"},
@@ -99,6 +99,8 @@ func runDeletion(s *scenarioRun) {
 	}
 	s.verifyRecordings()
 }
+
+var restoreChecks = map[string]check{"hls_end": checkHLSEnds}
 
 func runRestore(s *scenarioRun) {
 	s.startSellerLoad()
