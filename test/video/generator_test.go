@@ -51,8 +51,8 @@ const shopPage = `<video playsinline></video><script type="module">
 const comparedSegmentCount = 12
 
 // The load generator's figures describe shoppers only if its viewers cost a relay what Chromium's do.
+// No other test runs beside it: a player that lacks CPU time for two parts in a row changes to whole segments.
 func TestLoadGeneratorConnectsLikeChromium(t *testing.T) {
-	t.Parallel()
 	library, err := loadHLSLibrary()
 	requireNoError(t, err)
 	for player, mode := range map[string]string{"parts": "", "hls_steering": "smooth", "hls_low_latency": "realtime"} {
