@@ -11,8 +11,8 @@ import (
 // owedSegments lists, by stream and in order, rendition 0 of the segments that viewers are owed.
 type owedSegments map[string][]event
 
-// indexOwedSegments leaves out the segments that were sent after an operator's end, or were not acked when the takeover
-// of their epoch began, or when the audit stopped their publisher.
+// indexOwedSegments leaves out the segments that were sent after an operator's end or deletion of their epoch, or were
+// not acked when the takeover of their epoch began, or when the audit stopped their publisher.
 func indexOwedSegments(history []event) owedSegments {
 	cutoffs, endTimes, grants := map[epochKey]time.Duration{}, map[epochKey]time.Duration{}, map[string][]event{}
 	for _, e := range history {
@@ -30,12 +30,13 @@ func indexOwedSegments(history []event) owedSegments {
 			}
 		}
 	}
-	owed, ackTimes := owedSegments{}, indexAckTimes(history)
+	owed, ackTimes, deletions := owedSegments{}, indexAckTimes(history), indexDeletions(history)
 	for key, e := range indexSentSegments(history) {
 		ackTime, isAcked := ackTimes[key]
 		cutoff, hasCutoff := cutoffs[e.getEpochKey()]
 		endTime, isEnded := endTimes[e.getEpochKey()]
-		if key.rendition == 0 && (!hasCutoff || isAcked && ackTime <= cutoff) && (!isEnded || e.At < endTime) {
+		isAfterEnd := isEnded && e.At >= endTime || deletions.precedes(e)
+		if key.rendition == 0 && (!hasCutoff || isAcked && ackTime <= cutoff) && !isAfterEnd {
 			owed[e.Stream] = append(owed[e.Stream], e)
 		}
 	}

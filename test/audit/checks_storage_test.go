@@ -29,6 +29,13 @@ func (d deletions) covers(e event, at time.Duration) bool {
 	})
 }
 
+// precedes reports whether a deletion of the sequence of e, which also ends its epoch, had been requested before e.
+func (d deletions) precedes(e event) bool {
+	return slices.ContainsFunc(d, func(deletion event) bool {
+		return deletion.Stream == e.Stream && e.Sequence <= deletion.Sequence && deletion.Since <= e.At
+	})
+}
+
 // addVideoCaptures returns history with the first stored copy of each segment of real video as the one that was sent,
 // which no encoder records.
 func addVideoCaptures(history []event) []event {

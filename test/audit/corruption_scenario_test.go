@@ -117,6 +117,29 @@ func TestQueueOrderToleratesItsMargin(t *testing.T) {
 	}
 }
 
+func TestDeletionExcusesOnlyLaterSegmentsOfItsEpochs(t *testing.T) {
+	const sentAt = testSegmentCount * time.Second // of the last segment
+	for _, c := range []struct {
+		name          string
+		deletion      event
+		expectedCount int
+	}{
+		{"before the segment", event{Stream: "star", Sequence: 2*testEpoch - 1, Since: sentAt - 1}, 0},
+		{"after the segment", event{Stream: "star", Sequence: 2*testEpoch - 1, Since: sentAt + 1}, 1},
+		{"of an earlier epoch", event{Stream: "star", Sequence: testEpoch - 1}, 1},
+		{"of another stream", event{Stream: "other", Sequence: 2*testEpoch - 1}, 1},
+	} {
+		history := slices.DeleteFunc(buildScenarioHistory(), func(e event) bool {
+			return e.Kind == kindSegment && e.Sequence == testEpoch+testSegmentCount-1
+		})
+		c.deletion.Kind, c.deletion.At = kindDeleted, sentAt+time.Second
+		violations := listViolations(checkDeadlines, sortByTime(append(history, c.deletion)))
+		if len(violations) != c.expectedCount {
+			t.Errorf("with a deletion %s the violations are %v, expected %d", c.name, violations, c.expectedCount)
+		}
+	}
+}
+
 // TestAllowancesLimitTheirExceptions has the viewer of edge-1 miss two segments, or be lowered, in one window.
 func TestAllowancesLimitTheirExceptions(t *testing.T) {
 	missTwo := func(e *event) {
