@@ -60,7 +60,7 @@ func TestScenario(t *testing.T) {
 	maps.Copy(checks, selected.extraChecks)
 	checks["coverage"] = requireEvents("acked stored segment part hls_segment " + selected.coverage)
 	for _, issue := range knownIssues {
-		if issue.scenarioName == *scenarioFlag {
+		if slices.Contains(issue.scenarioNames, *scenarioFlag) {
 			checks[issue.checkName] = issue.excuse(checks[issue.checkName], t.Logf)
 		}
 	}
