@@ -35,7 +35,7 @@ The target is the row of 15 s. A cell has the join answer's p99, and the reach 1
 - **Breaking point:** between 3 and 15 times the target's steepness with TLS, where answers exceed 1 s. No run had a violation.
 - **Shape and cause:** joins wait for the CPU of their handshakes, which get only what admitted viewers leave. Two cores make about 3,000 ECDSA or 1,000 RSA handshakes a second in the model.
 - **A second effect:** a surge within a second leaves reach up to 0.11 lower, for as long as those sessions last. Its first arrivals get their requested rendition before the growth is measured, and are never lowered.
-  At 0.2 s, 3,898 viewers ran lowered, against 6,763 at 15 s.
+  At 0.2 s, 3,898 viewers ran lowered, against 6,763 at 15 s. At 18c5b923 the plain runs of 1 and 0.2 s reached 0.794 and 0.750.
 
 ## Slow machines
 
@@ -53,7 +53,7 @@ The target is the row of 15 s. A cell has the join answer's p99, and the reach 1
 | 30%, two of six central relays and an origin | 1 to 3 | 0.949 to 0.951 | 830 to 893 | 1,900 to 1,928 | 0 |
 
 - **Breaking point:** from 20% the healthy edges are full, and from 30% hardly a newcomer is admitted. Segments were missed only at 50%.
-- **Shape and cause:** displaced viewers are lowered and newcomers queue, since a penalized edge is kept empty. At 50% viewers move between edges that stall in turn, and one segment is lost when several stall in the same second.
+- **Shape and cause:** displaced viewers are lowered and newcomers queue, since a penalized edge is kept empty. At 50% viewers move between edges that stall in turn, and one segment is lost when several stall in the same second. At 18c5b923 that seed missed 5.
 - **Real processes break sooner:** `slow-machines`, at 20%, [has missed about 20 segments](stalls-that-add-up.md) on two seeds of three.
 
 ## Sellers

@@ -118,3 +118,26 @@ One run each. Those of 0001eadc followed on the same machine.
 With every client simulated, seed 300 meets every limit on reach, and fails by 25 missed segments at eadf337b. 0001eadc, which passed on real processes with three seeds, fails there by 14.
 The 20 examples in the report are all of the long tail, 6 to 7 s after the cut of 3 s. In the one that was traced, the seller's connection stayed silent until its gateway closed it, 3.2 s after the cut.
 That fits a retransmission timer that had doubled once more. The file has no paths, so the gathering of distant viewers does not act in it.
+
+## The last sweep
+
+At 18c5b923, with seed 501 and one run each: reach in 52 to 61 s, missed segments and dropped sessions. The kill takes four random edges at 42 s.
+
+| Site link, Mbit/s | No fault | 8% of the edges killed |
+| --- | --- | --- |
+| 4,000 | 0.997; 0; 0 | 0.949; 0; 0 |
+| 2,500 | 0.979; 0; 0 | 0.918; 102; 74 |
+| 1,800 | 0.957; 0; 0 | 0.895; 130; 70 |
+| 1,400 | 0.954; 0; 0 | 0.893; 754; 359 |
+| 1,100 | 0.943; 0; 0 | 0.894; 408; 119 |
+| 900 | 0.792; 0; 0 | 0.803; 286; 177 |
+| 700 | 0.648; 0; 0 | 0.651; 95; 62 |
+| 625 | 0.559; 352; 35 | 0.628; 715; 138 |
+| 550 | 0.407; 1,115; 43 | 0.551; 1,178; 66 |
+
+**The single gaps that recur at 550 and 625 Mbit/s are no new shortage.** Each marks what a viewer missed while it was queued, and is sent when it is admitted again. One was queued at 7 s, and returned at 52 s.
+Apart from the 3 s after such a return, no viewer in these 18 runs had a gap or a late segment after 15 s, and none at all from 700 Mbit/s up. A kill thus costs only the viewers that it sends to the queue.
+
+At 550 and 625 Mbit/s the long tail overshoots the link from 5 s on, and its last gaps come before 15 and 10 s. The simulator's invariants fail there: an edge is short without a fault, some displaced viewers wait
+behind newcomers, and at 550 recovery takes its whole budget. No small fix was found for [the overshoot](next-limits.md#channels-and-regions).
+Declaring the link avoids most of it: at eadf337b, 550 Mbit/s and seed 502, 1,388 misses and 159 drops became 28 and 0.
