@@ -76,6 +76,49 @@ So has `queue`, whose third run admitted the viewers of a small stream out of or
 
 `make test-short` took 75 s on 8 cores, with a warm build cache.
 
+## The race detector and the simulator
+
+b745df62 took 1,559 s. `make test-race` held 12 cores for 780 s, of which the simulator's package took 729. A simulation is one goroutine, so the detector can find only
+a package variable that two simulations share. Two parallel tests, with every kind of player, remain under it, and `make test` runs all. The step's CPU time fell from 4,776 to 2,170 s.
+
+A model of the scheduler, fed with that run's durations, gave 1,398 s for its steps, which took 1,397. The last four rows assume 350 s for the race step.
+
+| Schedule | Steps, by the model | |
+| --- | --- | --- |
+| Before | 1,398 s | |
+| Without the simulator's tests under the detector | 1,205 s | |
+| The same in three other orders | 1,193 to 1,200 s | Not worth new neighbours for the timed steps |
+| **With three or four cores for six scenarios** | 1,262 s | Chosen, for the reason below |
+| The same, with fault cases of over a minute first | 1,232 s | Needs a list of durations that would go stale |
+
+The preparation and the seeds add 162 s.
+
+## Repetitions of the checks
+
+The checker's scenarios had entered the gate after one to three passes each. Thirteen steps then ran 47 times in all, with the gate's cores for each, on 32 otherwise idle cores.
+Three runs failed, so about every second gate would have failed. `cuts` and `restore` were not among the thirteen.
+
+| Check | Failed | Cause | Change |
+| --- | --- | --- | --- |
+| `deletion` | 1 of 4 | The checker's error. A deletion ends the broadcast. It owed a viewer a segment that was completed 60 ms after that, and never acknowledged | Such a segment is not owed, as after an operator's end |
+| `faults` | 1 of 3 | 3 of a small stream's 6 admissions overtook an older ticket. That is the known issue which had taken `queue` out of the gate | An expected failure, except for the most watched stream |
+| `slow-link` | 1 of 3 | At 30% of the link, two edges in turn closed the sessions of the most watched stream, and 36 viewers were queued. The edges' upstreams were unhealthy; not traced further | An expected failure within the slowdowns, for at most half of its native viewers. The product is not fixed |
+| `hls-queue`, `ladder-queue`, `regions` | 0 of 5 each | | |
+| `archive`, `drains` | 0 of 4 each | | |
+| `cloud`, `growth`, `ladders`, the tour | 0 of 3 each | | |
+| `mixed` | 0 of 2 | | |
+
+So few runs cannot show a rate of 1 in 20. Further rare failures are likely.
+
+Other runs looked for dependence on an idle host:
+
+| Check | Conditions | Result | Change |
+| --- | --- | --- | --- |
+| Twelve scenarios | Seven at a time on 8 cores | 2 of 19 failed: `faults` and `hls-queue`, during their surges, while the checker itself stalled for 0.5 to 0.7 s | Scenarios with a surge have three or four cores. On two of their own they had shown stalls of up to 0.58 s |
+| `TestLoadGeneratorConnectsLikeChromium` | Beside other browsers on 4 cores | 8 of 8 failed. In 7 the player had changed to whole segments, as it should after two slow parts. In one it opened a second connection | It runs alone. That passed 5 of 5 on 4 cores |
+| `test/app` | 4 cores | 16 of 16 passed | |
+| Six packages with new tests on real time | Under the race detector, at idle priority on a full machine | 36 of 36 passed | |
+
 ## The long cases
 
 66 ran once on the new launcher, at idle priority on a busy machine. 57 passed, and 6 were expected failures. Three gave no verdict, since they were starved:
