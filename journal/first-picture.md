@@ -68,7 +68,7 @@ Only the simulated players that stand for the browser player use the inline star
 | Option | Why not |
 | --- | --- |
 | Starting LTE viewers at the lowest rendition | A wrong guess again: during the sale most already start there |
-| Letting distant newcomers take what is held for offline viewers | That hold caused about half of the redirects in void runs of a small copy. But it is promised to viewers that return, and it now leaves out the usual unclean exits |
+| Letting distant newcomers take what is held for offline viewers | That hold caused about half of the redirects in void runs of a small copy. But it is promised to viewers that return, and it now leaves out the usual unclean exits. A bounded part was [allowed later](#more-margin) |
 | A shorter HLS failover | Of its 13.6 round trips at 70 ms, 9.1 pass before the segment is requested, apparently while it is still being captured. The measure mostly shows the segment's length. It was not changed |
 | A slower raise of the rate behind a policer | It was [tried before](bugs/policer-overloads-viewers.md). Finding a policer without hurting viewers needs probes with the relay's own bytes |
 
@@ -88,12 +88,44 @@ Only the simulated players that stand for the browser player use the inline star
 
 With seed 2, both void runs gathered 600 to 730 joins, and one hint of a shortage meant 5 minutes of gathering. Each hint then added 5 s, which [oscillated](bugs/gathering-oscillates.md).
 
-Seed 1 has no valid run of the last code. Of the joins over 1 s, over 70% are on the poor path, and two fifths are HLS without parts there. The hold for offline viewers still causes two fifths of the redirects or more.
+Seed 1 has no valid run of that code. Of the joins over 1 s, over 70% are on the poor path, and two fifths are HLS without parts there. The hold for offline viewers still causes two fifths of the redirects or more.
 
 The limit on misses leaves little room. With seed 1, ten viewers that insist on 2.56 Mbit/s miss 28% of their segments, which alone is over 0.8% of the class's. HLS players at the paused edge add 0.1%.
 
 `phone-sellers`, `phone-sellers-cubic`, `auction` and `slow-edge` passed in one run each of 70dc0921.
 
+## More margin
+
+The limit on p95 allows about 320 joins over 1 s, of which HLS without parts on the poor path takes 105 to 135. A steered player's 50 KB need two rounds of slow start, 0.33 s, and half of them lose a packet.
+So the margin had to come from redirects and from LTE.
+
+| Change | Measure | Before | After |
+| --- | --- | --- | --- |
+| A distant newcomer may exceed the limit by a part of the failover reserve, and take a part of the hold for offline viewers | Redirected joins on LTE and on the poor path, seed 1. The earlier run, of 70dc0921, was void | 148, 38 | 45, 8 |
+| HLS gets a start bitrate from 45 ms, if the granted rendition is above it | Not measured alone | | |
+| The Go client counts a gap for its backlog against having kept up | Not measured alone. In a small copy, one viewer of 11 that insist on 2.56 Mbit/s was moved twice, and missed 35% where the others missed 28 to 31% | | |
+| The relay does not move a late viewer whose long path is full | 77 such viewers alone for 80 s: the relay's moves; misses | 8; 27.9% | 1; 27.2% |
+
+Those viewers cannot miss less than 25.6%, which is what 2 Mbit/s leave after headers. A backlog of a third of a segment, instead of half, made it 30.6%, and five eighths changed nothing.
+
+The first version of the allowance had no bound at a relay with a health penalty or on a busy host, whose free rate stays at 0. A review found that before it was merged.
+
+The hold for offline viewers is large on small edges for two reasons, which were read from the code and not changed. An HLS player that leaves between two requests counts as offline.
+And on an edge of 250 Mbit/s, the credit for unclean exits is capped below one viewer of 2.56 Mbit/s.
+
+All runs had tracing, and ran two at a time on 16 cores each.
+
+| Code and seed | Goodput | First picture p95; joins over 1 s | Poor path's misses | Verdict |
+| --- | --- | --- | --- | --- |
+| Before; 1 and 2 | 0.865, 0.866 | 1.56, 1.52 | 1.37%, 0.82% | Both void: stalls of 0.7 and 0.5 s |
+| The first two changes; 2 | 0.870 | 0.953; 273 | 0.78% | **Passed** |
+| The same; 1 | 0.874 | 0.950; 262 | 1.18% | **Failed:** 10 misses beyond the allowances |
+| All four, b2345f88; 506 | 0.870 | 0.950; 267 | 0.79% | **Passed** |
+| The same; 1 | 0.876 | 0.938; 259 | 1.04%, within the allowances | **Failed:** the part delay's p99 was 1.4 s, and 1.2 is allowed |
+
+In the last run, the delivered rate fell by about 7% from 80 to 90 s and rose by as much in the next 10 s, as if the sale's stream had been about a second late once. The cause was not traced; the run before had 0.84 s.
+With seed 1, the viewers that insist on 2.56 Mbit/s receive 0.4% of all native parts, nearly all of them late, so one such delay can exceed that limit. They also use 258 of about 280 permitted misses.
+
 ## In Chromium
 
-The figures are in [performance](../docs/performance.md#capture-to-screen). Low-Latency HLS was frozen for 1.43% of one run of ten minutes before these changes, and for 7.9% of one minute and 2.56% of five minutes during and after them. The cause was not traced.
+The figures are in [performance](../docs/performance.md#capture-to-screen). Low-Latency HLS was frozen for 1.43% of one run of ten minutes before these changes, and for 7.9% of one minute and 2.56% of five minutes during and after them. The cause was [the removal of old media](bugs/hls-removal-stalls-parts.md).
