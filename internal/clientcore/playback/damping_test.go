@@ -158,7 +158,8 @@ func TestDistantViewerMovesOnlyIfItHasKeptUpOrIsFarTooSlow(t *testing.T) {
 }
 
 func TestDistantViewerThatIsSkippedForItsBacklogHasNotKeptUp(t *testing.T) {
-	for reason, isMoveExpected := range map[segment.GapReason]bool{segment.GapSlowConsumer: false, segment.GapSource: true} {
+	expectedMoves := map[segment.GapReason]bool{segment.GapSlowConsumer: false, segment.GapSource: true}
+	for reason, isMoveExpected := range expectedMoves {
 		h := newHarness(t, Config{Entries: []string{"http://a"}})
 		h.connectAfter("http://a", 2*longRoundTrip)
 		h.advanceBy(4 * longRoundTrip)

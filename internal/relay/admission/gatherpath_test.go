@@ -141,7 +141,8 @@ func TestDistantNewcomersExceedTheLimitOnlyWhileOtherRelaysHaveCapacity(t *testi
 		fullRate := relay.GetReserved()
 		reserveRate := relay.cluster.reserveShare * fullRate
 		relay.ledger.SetHold(ledger.Hold{
-			Reason: ledger.HoldOfflineViewers, Rate: test.offlineShare * reserveRate, BlockedPriorities: ledger.NewClientLoad,
+			Reason: ledger.HoldOfflineViewers, Rate: test.offlineShare * reserveRate,
+			BlockedPriorities: ledger.NewClientLoad,
 		})
 		for relay.AdmitViewer(c.now, &request).Action == Admit {
 		}
@@ -181,7 +182,8 @@ func TestReserveHoldsAFailedRelaysViewersAfterASurgeOfDistantNewcomers(t *testin
 		for isQueued := false; !isQueued; c.tick() {
 			for range 4 * len(c.relays) {
 				entry := fmt.Sprint("edge-", c.random.IntN(len(c.relays))*c.random.IntN(2))
-				_, decision := c.join(entry, ViewerRequest{Client: forStar(Client{}), Rates: testRates, RoundTrip: time.Second})
+				request := ViewerRequest{Client: forStar(Client{}), Rates: testRates, RoundTrip: time.Second}
+				_, decision := c.join(entry, request)
 				isQueued = isQueued || decision.Action == Queue
 			}
 		}
