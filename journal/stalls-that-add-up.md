@@ -83,3 +83,46 @@ Not built. Deterministic, 15 edges and 4,000 viewers of one seller, pauses of 1.
 
 A second gateway would save the 0.65 s of a failover. It would double the seller's uplink, which is what a phone lacks, and the halls' ingress for that stream.
 The 0.65 s matter only when an edge stalls in the next seconds and every reserve is full, as in seed 1 and in the harsh copy's seeds 13 and 14. That is the case for building it. Instead, a hot stream's seller leaves a gateway that has had any fault in the last minute.
+
+## Seeds 9101 and 9102
+
+On 788b9ecf they missed 22 and 18 segments. Neither had run before, and d528e0c9 was not run on them, so no regression is shown. Seed 9101 stalls nine edges and two parents within 4 s. Its verdict varies from run to run,
+mostly with whether one of those parents is the sale's gateway. The method is the one above, with a copy that ends at 64 s and a build that ignores the limit of a shared host, on 8 cores of a busy machine.
+
+| Cause | What the log showed | Fix |
+| --- | --- | --- |
+| Only a collapsed relay stopped its heartbeats, and only from its second tick | Seed 9102, with a limit of 0.028 cores: latest segment at 34.6 s, heartbeat at 36.0 s, gone at 37.4 s | They stop once a relay offers nothing and needs more CPU than it has |
+| A relay that was throttled within a batch of heartbeats finished it afterwards | Inferred: 76 viewers got a heartbeat 0.8 s into the limit, and waited 1.5 s more | The mode is read before each heartbeat |
+| A renewed session record restarted the viewer's timeout | Segment at 42.07 s, record at 42.98 s, pause at 43.0 s, failover at 44.49 s. One fault is enough for this | The record waits for the next segment or heartbeat |
+| Only a demoted first fallback was replaced | A viewer tried three stalling relays in a row, two of them demoted | Any demoted one is |
+| A resume waited 0.5 s for its verdict, at each hop | A peer that woke answered a probe after 1.5 s, which tripled into the next probe's timeout. Others had the timeout of 1.25 s, which no wait of 0.5 s sees | Such an answer does not count, and no resume waits for a probe that outlasts it |
+| The timeout of 1.25 s applied without congestion | A peer had answered a sample, or the prober had lost its viewers in its own pause. The paused edge's viewers were not lowered, and so fitted nowhere | Neither extends it |
+| An `overload` handoff cancelled a resume | Silence at 44.3 s, handoff at 44.5 s to a stalled relay, resume at 45.5 s, and first at the relay that had failed | After 1.5 s without media it starts a resume at its target |
+| A relay that woke sent a heartbeat, and then replaced that connection by the viewer's cancelled resume | The search began again at a stalled fallback | It begins at that relay |
+
+The harsh copy in the deterministic simulator, on seeds 1 to 8, 9101 and 9102. A segment is missed at an age of 4 s. Each row adds to the one above, and one seed can make up half of a sum.
+
+| Build | Seeds that fail | Misses; allowed ones | Segments older than 3.5 s |
+| --- | --- | --- | --- |
+| 0dad299e | 4 | 4; 22 | 411 |
+| Heartbeats, fallbacks, slow answers, the handoff | 1 | 1; 7 | 129 |
+| No wait beyond the verdict, the replaced connection | 2 | 2; 2 | 87 |
+| Deferred session records | 1 | 16; 26 | 229 |
+| Batches of heartbeats, the timeout of 1.25 s (af1798f3) | 1 | 3; 0 | 140 |
+
+With half of all viewers offline for 2 s, 12 seeds lowered 16 viewers before and 8 after; with one region's, 2 and 3.
+
+| Real processes, 64 s, seed 9101 | Misses; allowed ones |
+| --- | --- |
+| Before | 0; 1, three times, of which one was void. The whole file on 6 cores: 0; 17, but 141 lowered viewers, see below |
+| Third row | 41; 275. With a limit of 0.028 cores, 1; 98. The sale's gateway paused in the first, which is the one whose relays' logs were read |
+| Fourth row, and the option below | 0; 0, then 4; 4, then 0; 0 |
+| Last row | 0; 0, three times |
+
+FINAL
+
+**Not taken:** a central relay that replaces a silent parent sends no heartbeats while its link is full. In the run with 41 misses, those read were viewers that had just failed over to central relays. They got heartbeats and no media for up to 4 s,
+while the subscribers' backlog took the link. With the option they left in time, crowded onto the one penalized edge that was running, and missed there: 75 instead of 16 on the harsh copy's seed 5.
+
+**Left.** That case, and the lack of capacity above. Also a false verdict: on a host with 14% idle, an edge that was late behind a parent's pause took itself for short of CPU, and 141 viewers were lowered.
+Such lateness is the link's only above 25% idle. Whether the writer has waited for the link's pacing would tell better than the host's idle share.
