@@ -119,7 +119,13 @@ With half of all viewers offline for 2 s, 12 seeds lowered 16 viewers before and
 | Fourth row, and the option below | 0; 0, then 4; 4, then 0; 0 |
 | Last row | 0; 0, three times |
 
-FINAL
+| The whole files, on the final code | Result |
+| --- | --- |
+| `slow-machines` 9101, 9102 and the new seed 7741; af1798f3, 8 cores of a busy machine | All pass, with 0, 0 and 21 allowed misses |
+| `slow-machines` 9101 and 9102; b2345f88, 8 cores each of an idle machine | Both pass, with 42 and 0 allowed misses |
+| `region-loss` 502; b2345f88, 16 cores of that machine | Passes, with 18 allowed misses |
+| `region-loss` 502; af1798f3, 8 busy cores | Fails: reach 0.82 in its last window. The cores were 80% busy, and the host's limit queued newcomers. eadf337b fails there too, with 0.89 and 3 lowered viewers |
+| The same without the host's limit | The cores saturate, and 62,470 segments are missed |
 
 **Not taken:** a central relay that replaces a silent parent sends no heartbeats while its link is full. In the run with 41 misses, those read were viewers that had just failed over to central relays. They got heartbeats and no media for up to 4 s,
 while the subscribers' backlog took the link. With the option they left in time, crowded onto the one penalized edge that was running, and missed there: 75 instead of 16 on the harsh copy's seed 5.
