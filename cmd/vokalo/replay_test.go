@@ -12,7 +12,6 @@ import (
 	"syscall"
 	"testing"
 	"testing/iotest"
-	"testing/synctest"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/relay/replay"
@@ -129,7 +128,7 @@ func (delayedRelays) RoundTrip(request *http.Request) (*http.Response, error) {
 }
 
 func TestReplayLeavesAFrozenRelayAndWaitsForASlowOne(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		download := func(relays ...string) ([]byte, error) {
 			response, err := openReplay(t.Context(), &http.Client{Transport: delayedRelays{}}, relays, "/file", "")
 			testutil.RequireNoError(t, err)

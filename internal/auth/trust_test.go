@@ -8,9 +8,9 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/vokalo-live/vokalo/internal/testutil"
 	"github.com/vokalo-live/vokalo/internal/topology"
 )
 
@@ -31,7 +31,7 @@ func issueAndLoad(t *testing.T, root string, identity Identity) *Keys {
 func TestTicketKeyIsReplacedInSteps(t *testing.T) {
 	const heartbeatInterval = 1100 * time.Millisecond
 	_, root := createKeyring(t)
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		directory := issueAndLoad(t, root, replicaIdentity)
 		early, late := issueAndLoad(t, root, edgeIdentity), issueAndLoad(t, root, edgeIdentity)
 		revoked := issueAndLoad(t, root, edgeIdentity)
@@ -77,7 +77,7 @@ func TestRetiredCertificatesLeaveTicketsValidUntilTheNextWithdrawal(t *testing.T
 		"stream keys": {Generation: 1, HasRetiredStreamKeys: true},
 		"revocation":  {Generation: 2, RevokedIDs: []string{"edge-2"}},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		testutil.RunInBubble(t, func(t *testing.T) {
 			directory, relay := issueAndLoad(t, root, replicaIdentity), issueAndLoad(t, root, edgeIdentity)
 			relay.SetTicketKeys(directory.GetTicketKeys())
 			ticket := relay.SignTicket(Ticket{Kind: TicketHLS, NotBefore: time.Now()}, "shop")
@@ -190,7 +190,7 @@ func TestRotationReissuesNodeKeys(t *testing.T) {
 
 func TestRelayThatStartsLaterAcceptsRoutinelyReplacedTicketKey(t *testing.T) {
 	root, _ := createUpgradedKeys(t)
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		directory, issuer, started := issueAndLoad(t, root, replicaIdentity), issueAndLoad(t, root, edgeIdentity), issueAndLoad(t, root, edgeIdentity)
 		issuer.SetTicketKeys(directory.GetTicketKeys())
 		directory.SetTrust(topology.Trust{Generation: 1, CertificatesRetiredAt: time.Now().Unix()})
@@ -222,7 +222,7 @@ func TestEveryRevocationApplies(t *testing.T) {
 
 func TestRelayAcceptsSkippedTicketKeyDuringTheOverlap(t *testing.T) {
 	_, root := createKeyring(t)
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		directory, central, edge := issueAndLoad(t, root, replicaIdentity), new(Keys), new(Keys)
 		central.SetTicketKeys(directory.deriveTicketKeys(1))
 		latest := directory.deriveTicketKeys(3)

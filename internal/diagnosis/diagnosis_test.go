@@ -6,8 +6,9 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/vokalo-live/vokalo/internal/testutil"
 )
 
 func newLogger(level slog.Level) (*slog.Logger, *bytes.Buffer) {
@@ -32,7 +33,7 @@ func TestRecordsAboutStreamsBecomeEvents(t *testing.T) {
 }
 
 func TestFloodOfOneMessageIsBounded(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		var log EventLog
 		base, output := newLogger(slog.LevelInfo)
 		logger := log.NewLogger(base)

@@ -5,13 +5,14 @@ import (
 	"math"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/vokalo-live/vokalo/internal/testutil"
 )
 
 // Whatever the number of waiters and the length of their steps, each class gets its weight's share of the one slot.
 func TestWorkQueueSharesItsTimeByWeight(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		const duration = 12 * time.Second
 		queue := newWorkQueue(1)
 		runStep := func(ctx context.Context, class workClass, cost time.Duration) bool {
@@ -56,7 +57,7 @@ func TestWorkQueueSharesItsTimeByWeight(t *testing.T) {
 }
 
 func TestWorkQueueReportsItsOldestWaiter(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		queue := newWorkQueue(0)
 		for range 2 {
 			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)

@@ -6,12 +6,12 @@ import (
 	"net"
 	"os"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/config"
 	"github.com/vokalo-live/vokalo/internal/lab/cluster"
 	"github.com/vokalo-live/vokalo/internal/lab/scenario"
+	"github.com/vokalo-live/vokalo/internal/testutil"
 )
 
 func writeCertificate(t *testing.T, keyType scenario.KeyType) config.TLS {
@@ -22,7 +22,7 @@ func writeCertificate(t *testing.T, keyType scenario.KeyType) config.TLS {
 
 func TestCertificateReload(t *testing.T) {
 	files, renewed := writeCertificate(t, scenario.KeyECDSA), writeCertificate(t, scenario.KeyRSA2048)
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		certificate, err := LoadCertificate(files, logger)
 		requireNoError(t, err)
 		for _, step := range []struct {

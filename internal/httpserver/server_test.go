@@ -95,7 +95,7 @@ func TestRateLimiterAllowsBurstAndRefills(t *testing.T) {
 }
 
 func TestOldestSilentConnectionIsEvicted(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		set := newWaitingSet(1, minEvictionAge, evictionResponse)
 		addConn := func() (server net.Conn, received chan string) {
 			server, client := net.Pipe()

@@ -10,10 +10,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/directory/protocol"
+	"github.com/vokalo-live/vokalo/internal/testutil"
 )
 
 // startCallQueue returns a queue whose heartbeats are answered until the test ends. Call it in a synctest bubble.
@@ -69,7 +69,7 @@ func runSellers(t *testing.T, queue *callQueue, sellerCount int, duration time.D
 func TestBacklogOfSellersIsServedAtTheLeadersRate(t *testing.T) {
 	const duration = 20 * time.Second
 	for _, callCost := range []time.Duration{time.Millisecond, 4 * time.Millisecond} {
-		synctest.Test(t, func(t *testing.T) {
+		testutil.RunInBubble(t, func(t *testing.T) {
 			processor := make(chan struct{}, 1)
 			queue := startCallQueue(t, func(calls []protocol.Call) ([]callOutcome, error) {
 				processor <- struct{}{}
@@ -88,7 +88,7 @@ func TestBacklogOfSellersIsServedAtTheLeadersRate(t *testing.T) {
 
 func TestRefusedRequestsDoNotGrowWithTheBacklog(t *testing.T) {
 	const outage = 10 * time.Second
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		var refusalCount atomic.Int64
 		recoveryAt := time.Now().Add(outage)
 		queue := startCallQueue(t, func(calls []protocol.Call) ([]callOutcome, error) {
@@ -108,7 +108,7 @@ func TestRefusedRequestsDoNotGrowWithTheBacklog(t *testing.T) {
 }
 
 func TestFloodOfTokenChecksDisplacesNoOpen(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		queue := startCallQueue(t, func(calls []protocol.Call) ([]callOutcome, error) {
 			if time.Sleep(100 * time.Millisecond); len(calls) > protocol.MaxBatchSize {
 				t.Errorf("a batch has %d calls", len(calls))
@@ -131,7 +131,7 @@ func TestFloodOfTokenChecksDisplacesNoOpen(t *testing.T) {
 }
 
 func TestOnlyTheUnavailableCallOfABatchIsRepeated(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		var mutex sync.Mutex
 		var sent []string
 		queue := startCallQueue(t, func(calls []protocol.Call) ([]callOutcome, error) {

@@ -7,16 +7,16 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/directory/autoscale"
 	"github.com/vokalo-live/vokalo/internal/directory/autoscale/memorystate"
 	"github.com/vokalo-live/vokalo/internal/directory/autoscale/provider"
+	"github.com/vokalo-live/vokalo/internal/testutil"
 )
 
 func TestControllerRentsAndReturnsInstances(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		var state memorystate.State
 		reportLoad := func(id string, load autoscale.Load) {
 			state.UpdateRelay(id, func(relay *autoscale.Relay) { relay.Reported, relay.Load = true, load })
@@ -91,7 +91,7 @@ func (p *failingProvider) Terminate(context.Context, string) error {
 }
 
 func TestProviderErrorEndsWithItsCause(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		var state memorystate.State
 		if err := state.Activate("edge", false); err != nil {
 			t.Fatal(err)

@@ -10,11 +10,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/config"
 	"github.com/vokalo-live/vokalo/internal/directory/state"
+	"github.com/vokalo-live/vokalo/internal/testutil"
 )
 
 // listQueue is a Queue whose event N has epoch N, and is there from N times interval on.
@@ -51,7 +51,7 @@ func (f responder) RoundTrip(request *http.Request) (*http.Response, error) { re
 func runSender(
 	t *testing.T, queue listQueue, duration time.Duration, respond func([]int, int, *http.Response),
 ) (accepted []int) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		sender := NewSender([]config.Webhook{{URL: "http://hook.test"}}, slog.New(slog.DiscardHandler), nil)
 		sender.receivers[0].client.Transport = responder(func(request *http.Request) *http.Response {
 			body, _ := io.ReadAll(request.Body)

@@ -9,11 +9,11 @@ import (
 	"net/http"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/config"
 	"github.com/vokalo-live/vokalo/internal/directory/state"
+	"github.com/vokalo-live/vokalo/internal/testutil"
 )
 
 // memoryQueue is a Queue without replication.
@@ -49,7 +49,7 @@ func (f transportFunc) RoundTrip(request *http.Request) (*http.Response, error) 
 }
 
 func TestSenderRetriesInOrderWithinBounds(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		sender := NewSender([]config.Webhook{{URL: "http://recovers.test", Secret: "secret"}, {URL: "http://down.test"}}, slog.New(slog.DiscardHandler), nil)
 		var received []Event
 		attemptCount, failedCount := 0, 0

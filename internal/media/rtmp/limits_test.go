@@ -8,12 +8,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/bluenviron/gortmplib/pkg/amf0"
 
 	"github.com/vokalo-live/vokalo/internal/media"
+	"github.com/vokalo-live/vokalo/internal/testutil"
 )
 
 var pingRequest = appendMessage(nil, controlChunkStream, 0, defaultChunkSize, message{messageType: typeUserControl, body: []byte{0, eventPingRequest, 0, 0, 0, 0}})
@@ -68,7 +68,7 @@ func (r *slowReader) Read(buffer []byte) (int, error) {
 }
 
 func TestEncoderWithoutFramesTimesOut(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		keepAlive := append(encodeMedia(typeAudio, 0, "\xaf\x00", string(audioRecord)), pingRequest...)
 		messages := slices.Repeat([][]byte{keepAlive}, 100)
 		messages[19] = encodeMedia(typeAudio, 0, "\xaf\x01", "audio")

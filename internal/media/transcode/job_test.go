@@ -10,13 +10,13 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"pgregory.net/rapid"
 
 	"github.com/vokalo-live/vokalo/internal/media"
 	"github.com/vokalo-live/vokalo/internal/media/clip"
+	"github.com/vokalo-live/vokalo/internal/testutil"
 )
 
 const frameInterval, groupLength = 40 * time.Millisecond, 25
@@ -124,7 +124,7 @@ func TestEveryPictureIsEncodedOnceThroughFaults(t *testing.T) {
 			reservedCores += cores
 			return func() { reservedCores -= cores }, nil
 		}}
-		synctest.Test(t, func(*testing.T) {
+		testutil.RunInBubble(t, func(*testing.T) {
 			start := time.Now()
 			go func() {
 				defer source.Close()

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 
 	"github.com/vokalo-live/vokalo/internal/platform/panics"
+	"github.com/vokalo-live/vokalo/internal/testutil"
 )
 
 type panickingPipe struct{}
@@ -24,7 +25,7 @@ func TestPanicFailsOnlyItsProcess(t *testing.T) {
 		"input":  func(child *process) { child.input = panickingPipe{} },
 		"output": func(child *process) { child.outputs = []io.ReadCloser{panickingPipe{}} },
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		testutil.RunInBubble(t, func(t *testing.T) {
 			launch := func(ctx context.Context, _ *Plan, _ int) (process, error) {
 				_, input := io.Pipe()
 				output, _ := io.Pipe()

@@ -4,8 +4,9 @@ import (
 	"context"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/vokalo-live/vokalo/internal/testutil"
 )
 
 // measureRates runs readerCounts[class] readers of 1 MiB records for duration, and returns each class's bytes per second.
@@ -47,7 +48,7 @@ func TestPacedWorkGetsOnlyWhatLiveWorkLeaves(t *testing.T) {
 		"live work takes the core": {Utilization{CPU: 1.2, Cores: 1}, [classCount]int{0, 24}, [classCount]float64{0, minPacedRate}},
 		"the disk is behind":       {Utilization{Disk: 1, Cores: 8}, [classCount]int{0, 24}, [classCount]float64{0, minPacedRate}},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		testutil.RunInBubble(t, func(t *testing.T) {
 			for class, rate := range measureRates(t, NewPacer(), test.live, test.readerCounts, 20*time.Second) {
 				if expected := test.expected[class]; rate < 0.9*expected || rate > 1.1*expected {
 					t.Errorf("%s: class %d read %.0f bytes/s, expected %.0f", name, class, rate, expected)
@@ -58,7 +59,7 @@ func TestPacedWorkGetsOnlyWhatLiveWorkLeaves(t *testing.T) {
 }
 
 func TestPacedRateRecoversWithinTenSeconds(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		pacer, readerCounts := NewPacer(), [classCount]int{0, 24}
 		measureRates(t, pacer, Utilization{Disk: 1, Cores: 4}, readerCounts, 20*time.Second)
 		measureRates(t, pacer, Utilization{Cores: 4}, readerCounts, 10*time.Second)

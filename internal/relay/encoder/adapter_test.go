@@ -4,12 +4,13 @@ import (
 	"io"
 	"net"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/vokalo-live/vokalo/internal/testutil"
 )
 
 func TestPostThatGivesNoFrameTimesOut(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		body, sender := net.Pipe()
 		start, failed := time.Now(), make(chan time.Duration, 1)
 		go func() {

@@ -8,13 +8,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/vokalo-live/vokalo/client"
 	"github.com/vokalo-live/vokalo/internal/media"
 	"github.com/vokalo-live/vokalo/internal/media/clip"
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/testutil"
 )
 
 // testRun publishes the clip in simulated time.
@@ -58,7 +58,7 @@ func (r *testRun) ReadSample() (media.Sample, error) {
 }
 
 func (r *testRun) publish(t *testing.T) (err error) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		r.loop, _ = clip.NewLoop()
 		r.start, r.duration, r.options.Logger = time.Now(), cmp.Or(r.duration, runDuration), cmp.Or(r.options.Logger, slog.New(slog.DiscardHandler))
 		err = publishThrough(t.Context(), r, r.options, func(ctx context.Context, options client.PublisherOptions) (showPublisher, error) {
@@ -234,7 +234,7 @@ func TestParseBitrates(t *testing.T) {
 }
 
 func TestCleanStopEndsBroadcastOnlyAfterStopWindow(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		const window = 10 * time.Second
 		r := &testRun{start: time.Now(), duration: 3 * time.Second}
 		r.loop, _ = clip.NewLoop()

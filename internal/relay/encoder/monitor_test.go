@@ -11,7 +11,6 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -20,6 +19,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/media"
 	"github.com/vokalo-live/vokalo/internal/media/clip"
 	"github.com/vokalo-live/vokalo/internal/media/rtmp"
+	"github.com/vokalo-live/vokalo/internal/testutil"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
 
@@ -32,7 +32,7 @@ func TestSilenceDetachesThePublisherUntilMediaReturns(t *testing.T) {
 	for _, test := range []struct{ frameInterval, burstInterval time.Duration }{
 		{40 * time.Millisecond, 40 * time.Millisecond}, {3 * time.Second, 3 * time.Second}, {40 * time.Millisecond, 8 * time.Second},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		testutil.RunInBubble(t, func(t *testing.T) {
 			start, decodeTime := time.Now(), time.Duration(0)
 			gate := newDialGate(func(context.Context, string, string) (net.Conn, error) {
 				socket, _ := net.Pipe()

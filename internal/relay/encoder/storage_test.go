@@ -13,6 +13,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/media"
 	"github.com/vokalo-live/vokalo/internal/media/clip"
 	"github.com/vokalo-live/vokalo/internal/relay/encoder/broadcasting"
+	"github.com/vokalo-live/vokalo/internal/testutil"
 )
 
 func TestQueuedInputThatIsConfirmedIsStoredWhole(t *testing.T) {
@@ -84,7 +85,7 @@ func TestDepartedEncoderOpensNoEpoch(t *testing.T) {
 }
 
 func TestEncoderIsReleasedOnlyAfterItsPublisher(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		source := &testRun{start: time.Now(), duration: 3 * time.Second}
 		source.loop, _ = clip.NewLoop()
 		ended, released := make(chan time.Time, 1), make(chan time.Time, 1)
@@ -121,7 +122,7 @@ func TestShutdownStoresWhatAnEncoderHasSent(t *testing.T) {
 }
 
 func TestOnlyOpenConnectionsCountTowardsTheStreamLimit(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		const limit = 32
 		ended := make(chan time.Time) // blocks each publisher's Close, as a missing acknowledgement does
 		adapter := Adapter{

@@ -15,6 +15,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/auth"
 	"github.com/vokalo-live/vokalo/internal/origin/history"
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/testutil"
 )
 
 // countingHall counts the payloads that it sends, and has nothing once isDeleted.
@@ -88,7 +89,7 @@ func TestCrowdReadsEachSegmentOnceAndKeepsItsOwnTokens(t *testing.T) {
 }
 
 func TestRequestNeverJoinsACallThatHasStarted(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		var group batchGroup[string, int64]
 		var callCount atomic.Int64
 		call := func(ctx context.Context) (int64, error) {
@@ -120,7 +121,7 @@ func TestRequestNeverJoinsACallThatHasStarted(t *testing.T) {
 }
 
 func TestCacheIsBoundedInSizeAndTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		var cache cache[segmentKey, segment.Segment]
 		stored := &segment.Segment{Payload: make([]byte, cacheSize/4)}
 		getKey := func(index int) segmentKey { return segmentKey{rendition: index} }

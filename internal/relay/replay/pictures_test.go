@@ -10,12 +10,12 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/media/still"
 	"github.com/vokalo-live/vokalo/internal/origin/history"
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/testutil"
 	"github.com/vokalo-live/vokalo/internal/topology"
 	"github.com/vokalo-live/vokalo/internal/wire"
 )
@@ -80,7 +80,7 @@ type pictureTree struct {
 }
 
 func runWithPictureTree(t *testing.T, test func(*testing.T, *pictureTree)) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		tree := &pictureTree{}
 		central := newTestServer(t, 1e9, &tree.hall)
 		tree.central, central.Thumbnailer = central, &tree.thumbnailer

@@ -6,8 +6,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/vokalo-live/vokalo/internal/testutil"
 )
 
 const testSegmentSize = 300_000
@@ -49,7 +50,7 @@ func (table *playerTable) play(t *testing.T, segmentCount, bufferedCount int) (c
 }
 
 func TestOverloadFallsOnNewcomersAndThenOnTheLatestPlayers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		const segmentCount = 40
 		table, ledger := newTestTable(100)
 		counts := make([]int, 150)
@@ -79,7 +80,7 @@ func TestOverloadFallsOnNewcomersAndThenOnTheLatestPlayers(t *testing.T) {
 }
 
 func TestConnectionOfAProxyCountsAsItsPlayers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		table, _ := newTestTable(100)
 		start := time.Now()
 		var proxy sync.WaitGroup
@@ -97,7 +98,7 @@ func TestConnectionOfAProxyCountsAsItsPlayers(t *testing.T) {
 
 func TestPlaylistWaitsBrieflyForCapacity(t *testing.T) {
 	source := newPagedHall(t, 10)
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		server := newTestServer(t, 1e9, source)
 		defer time.Sleep(time.Hour) // until the server's timers have run
 		ledger := server.Ledger.(*testLedger)

@@ -10,7 +10,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/auth"
@@ -18,6 +17,7 @@ import (
 	"github.com/vokalo-live/vokalo/internal/media"
 	"github.com/vokalo-live/vokalo/internal/origin/history"
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/testutil"
 	"github.com/vokalo-live/vokalo/internal/timeline"
 )
 
@@ -119,7 +119,7 @@ func (s *testServer) fetchShared(t *testing.T, token, path string, expectedStatu
 
 func TestEventPlaylistIsOnlyAppendedTo(t *testing.T) {
 	source := newPagedHall(t, 10)
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		server := newTestServer(t, 1e9, source)
 		defer time.Sleep(time.Hour) // until the server's timers have run
 		location := server.fetchShared(t, server.token, "/latest/"+EventName,
@@ -247,7 +247,7 @@ func (p *serverParent) readCached(ctx context.Context, request history.CachedReq
 
 func TestChildDoesNotReadTheHallsAroundAFullSiteLink(t *testing.T) {
 	source := newPagedHall(t, 10)
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		central, edge := &serverParent{testServer: newTestServer(t, 1e9, source)}, newTestServer(t, 1e9, source)
 		defer time.Sleep(time.Hour) // until the servers' timers have run
 		edge.findParent = func(segmentKey) parent { return central }
@@ -314,7 +314,7 @@ func (*frozenHall) readSegments(
 
 func TestFrozenHallDelaysARequestOnlyUntilTheOtherIsAsked(t *testing.T) {
 	source := newPagedHall(t, 10)
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		server := newTestServer(t, 1e9, &frozenHall{}, source)
 		defer time.Sleep(time.Hour) // until the server's timers have run
 		for _, path := range []string{"/show-1/" + EventName, "/1/0/3.m4s", "/show-1/" + EventName} {

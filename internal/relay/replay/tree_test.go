@@ -7,11 +7,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/origin/history"
 	"github.com/vokalo-live/vokalo/internal/segment"
+	"github.com/vokalo-live/vokalo/internal/testutil"
 )
 
 // indexCountingHall counts the reads of listings and outlines.
@@ -36,7 +36,7 @@ func (h *indexCountingHall) listOutlines(
 
 func TestEdgesShareTheReadsOfAPlaylist(t *testing.T) {
 	source := &indexCountingHall{pagedHall: newPagedHall(t, 100)}
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		const edgeCount, path = 20, "/latest/" + PlaylistName
 		central := &serverParent{testServer: newTestServer(t, 1e9, source)}
 		defer time.Sleep(time.Hour) // until the servers' timers have run
@@ -125,7 +125,7 @@ func (h hangingHall) readSegments(
 
 func TestHangingReadsOfOneStreamLeaveSlotsToOthers(t *testing.T) {
 	source := hangingHall{newPagedHall(t, 10)}
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		server := newTestServer(t, 1e9, source)
 		defer time.Sleep(time.Hour) // until the server's timers have run
 		ctx, cancel := context.WithCancel(t.Context())

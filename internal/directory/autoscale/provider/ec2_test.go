@@ -11,7 +11,8 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"testing/synctest"
+
+	"github.com/vokalo-live/vokalo/internal/testutil"
 )
 
 const deployDirectory = "../../../../deploy/"
@@ -175,7 +176,7 @@ func TestEC2ReclaimNoticeRunsTheCommand(t *testing.T) {
 }
 
 func TestConcurrentLaunchesShareBatches(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		batchSizes := make(chan int, 90)
 		b := &batcher{maxSize: 40, launchBatch: func(_ context.Context, ids []string) (map[string]bool, error) {
 			batchSizes <- len(ids)

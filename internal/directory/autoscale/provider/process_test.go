@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/vokalo-live/vokalo/internal/testutil"
@@ -49,7 +48,7 @@ func newRecordingProcess(t *testing.T, behavior Behavior, initialIDs ...string) 
 }
 
 func TestProcessInjectsDelaysRefusalsAndQuota(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		p, listCalls := newRecordingProcess(t, Behavior{
 			Quota: 4, BootDelays: []time.Duration{40 * time.Second, NeverBoots}, Refusals: []Interval{{0, 10 * time.Second}},
 		}, "initial")
@@ -96,7 +95,7 @@ func TestProcessInjectsDelaysRefusalsAndQuota(t *testing.T) {
 }
 
 func TestProcessReportsFailedStartAsDead(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		p, _ := newRecordingProcess(t, Behavior{Quota: 1})
 		requireNoError(t, p.Launch(t.Context(), "broken"))
 		time.Sleep(time.Second)
