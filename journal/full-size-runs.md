@@ -316,10 +316,22 @@ The laboratory took 53 cores for clients and 93 for batching packets. The edges 
 | Edges return to a host that starves again | Two edges of one host took 3,500 viewers by 192 s, after 30 s with little steal time. At 195 s the steal time was back | Open. Nothing in the guest announces it |
 | The renditions came late | At 168 s the edges' limits were 10% below the fourth run's, so the last boots were needed. From then on the limits sufficed, but 7% of them were free, against 3% | Open. Why the last upgrades took 25 s more is not traced |
 
-## What stands in the way
+## What stood in the way after the fifth run
 
 All five runs were void, so the target has not been shown on hosts as they come. The directory, the autoscaler and the storage held in the last two.
 
 1. Viewers share hosts with edges, so a starved host voids the run and hides what its edges would do alone. Viewers on hosts of their own are untried at full size. They would send every packet through the batcher, which already takes as much CPU as the edges.
 2. Edges whose host loses over half of its CPU at once miss segments before they have evacuated. `scenarios/starved-host.yaml` reproduces that on one machine.
 3. A further full-size run should wait until a tenth-size run stays valid with one host in ten restricted to 3 cores or fewer.
+
+## Question of the sixth and seventh runs
+
+Most of the steal time was [the delay of wake-ups](starved-hosts.md#question-what-takes-a-hosts-cpu), which polling removes. About one host in sixteen is still left only 2.3 to 3.3 cores at times, and a third of
+the size was void with 6 edges on a host. The condition above was not tested in that form: the tenth passed on hosts as they came, and a host that is held below its demand voids any run.
+
+1. With idle cores polling and 3.7 edges on a host, is `full-scale.yaml` valid on hosts that are not selected, and does it pass? What causes each miss?
+2. Are 98% admitted within 55 s of the opening, and at their rendition within 85 s?
+
+The seeds are 8261 and 9473, on the final product code. Both count, whatever they show. 164 hosts have edges, cloud relays and viewers; 5 the directory, 12 origins, 16 central relays and 10 sellers.
+
+Between them, `browsers-tenth.yaml` runs with its own seed on 79 hosts. Does it pass with its lost region, which has never been run? A quarter of it failed its goodput and cost, for which it could not answer.
