@@ -335,3 +335,124 @@ the size was void with 6 edges on a host. The condition above was not tested in 
 The seeds are 8261 and 9473, on the final product code. Both count, whatever they show. 164 hosts have edges, cloud relays and viewers; 5 the directory, 12 origins, 16 central relays and 10 sellers.
 
 Between them, `browsers-tenth.yaml` runs with its own seed on 79 hosts. Does it pass with its lost region, which has never been run? A quarter of it failed its goodput and cost, for which it could not answer.
+
+Last, 23 hosts answer whether the four smaller files that need several machines pass on that code, each with its own seed: `flash-sale`, `https-sale`, `starved` and `split-ownership`. Each had failed on seed 2710 at de5a4c7; that seed is not repeated.
+
+## Sixth run, on 0b53b999
+
+**Seed 8261 was valid, and passed.** None of 402 million segments was missed, and no session was lowered or dropped. One stall of 0.25 s excused 0.00002 of the viewer-seconds, and no miss. It cost 287 core-hours on 207 hosts.
+
+Goodput was 1.008 and 0.996, reach 0.985, the acknowledged share 0.989 and the join answer's p99 0.44 s. 2.22 million viewers and 39,869 sellers were on at once. The cloud cost 22,740 node-seconds of 30,000.
+Five edge hosts lost over 3 cores for some seconds. Three edges and three cloud relays were penalised, at no cost to a viewer.
+
+## Seventh run, on 0b53b999
+
+**Seed 9473 was valid, and failed.** 14,022 segments were missed against 401 million on time, 441 sessions were lowered and 18 dropped. The acknowledged share was 0.967, where 0.97 is required.
+Stalls excused 0.0027 of the viewer-seconds, and with them 218,485 misses and 2,534 drops. No acknowledged segment was lost, and none was out of order. It cost 241 core-hours.
+
+The remaining budget allowed only 146 hosts for edges in place of 164, so each had 4.1 edges. The hosts were also worse: eleven with edges lost over 3 cores, some of them 5 or 6 for a minute. The two runs do not separate those effects.
+Goodput was 0.990 and 0.995, reach 0.985 and the join answer's p99 0.50 s. 2.20 million viewers and 39,639 sellers were on at once. The cloud cost 23,376 node-seconds.
+
+### Where the time goes in both
+
+Each cell has the sixth run, and then the seventh.
+
+| Until | Seconds | Limit | How the limit is counted |
+| --- | --- | --- | --- |
+| 98% are admitted, from the opening | 45; 45 | 42 | As in the first run |
+| 98% have their rendition | 85; 91 | 67 | The same |
+| The last cloud relay is returned, from the start of the fall | 36; 36 | 11 | The same |
+
+So the aim of 55 s was met twice, and that of 85 s once. After 48 s, under 0.2% of the demand was queued in either run.
+
+| Phase | Machines | Half | 90% | Last | Why the last were last |
+| --- | --- | --- | --- | --- | --- |
+| An edge is 90% reserved, s after the opening | 600; 600 | 13.0; 13.0 | 14.0; 14.0 | 18.0; 19.0 | Not traced; their hosts were over 70% idle |
+| A cloud relay that later booted is ordered | 121; 130 | 3.9; 3.8 | 4.4; 14.3 | 14.9; 35.8 | The end of the ramp; a later order, as the first host starved |
+| It has booted | 121; 130 | 61.3; 61.8 | 75.9; 81.8 | 89.9; 89.8 | A boot of 86 s |
+| It is 90% reserved, s after its boot | 119; 127 | 4.1; 3.7 | 10.6; 8.7 | 19.1; 19.7 | The last to boot; a host with 33% of steal time |
+| It is returned, s after the fall began | 115; 117 | 30.9; 31.5 | 35.9; 36.0 | 36.9; 37.0 | The policy's wait |
+
+A segment arrives after 0.41 and 0.39 s at the median, and 1.07 s at p99 in both. A join is answered in 0.07 and 0.08 s at the median. The wait including the queue is 19.5 and 19.2 s at p99.
+
+| Hosts, from 70 to 210 s | Computing | Kernel | Waiting for disk | Stolen | Idle | A quarter stolen for 10 s | Cores of the nodes | Cores' worth waiting to run |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 164; 146 with edges, cloud relays and viewers | 6%; 6% | 19%; 19% | 0% | 5%; 7% | 71%; 68% | 6; 9 hosts | 97; 97 | 14; 22 |
+| 16 with central relays | 11%; 10% | 25%; 22% | 0% | 6%; 6% | 59%; 63% | 0 | 20; 18 | 7; 6 |
+| 12 with origins (disks 5 and 6% busy) | 9%; 9% | 11%; 10% | 0.5% | 3%; 3% | 77%; 78% | 0 | 12; 12 | 2; 2 |
+| 5 with the directory, of 4 cores | 6%; 10% | 5%; 8% | 0.1% | 2%; 3% | 87%; 80% | 0 | 1.3; 1.9 | 0.6; 0.9 |
+
+The laboratory took 43 and 44 cores for clients, and 72 and 70 for batching packets. The fleet mostly waits, for boots. Of the demand that the links hold, 92.4% and 91.1% were delivered on time.
+
+### Causes in the seventh run
+
+Eight hosts saturated between 100 and 152 s, seven of them through steal time. The eighth had a slow processor, and used 5 to 6 cores once its cloud relay filled. Every counted miss involves one of the eight.
+
+| Loss | Evidence | Cause |
+| --- | --- | --- |
+| 8,548 misses | The viewer was at a relay on one of those hosts. One host was left 2.7 to 3.6 cores, and its edges sent no heartbeat for some seconds | The known issue: a starved edge misses segments before it has evacuated |
+| 5,474 misses | The viewer ran on one of those hosts, and no relay of its session then did | The laboratory's. Probably the host's packets waited too, which no stall of a worker excuses |
+| 18 drops | All were viewers on those hosts, and nearly all had lost a healthy relay. They resumed at the edges of one starved host, which were short of their own sources and queued them | The laboratory's host made them move; the refusal is the starved edge's |
+| 441 lowered sessions | In the three examples read, a viewer lost a cloud relay and resumed at one of the same edges | Probably the same; the others were not read |
+| The acknowledged share | Up to 17,800 sellers waited for a grant, until 105 s. In the sixth run 9,000 waited, until 91 s | The leader used all of its 4-core host in both runs, without steal time. It opened about 1,100 broadcasts a second, against 1,700, so its processor was probably slower. I had taken 4 cores for enough |
+| The renditions after 91 s | 41 edges and cloud relays were penalised in the run, and 9 more boots were used | Follows from the starved hosts |
+
+## `browsers-tenth`, on 0b53b999
+
+**Seed 511 was valid, and failed.** 2,576 segments were missed against 40.5 million on time, 493 sessions were lowered and none dropped. Three limits were missed: the wait's p99 was 7.06 s of 1.5,
+the join answer's 1.07 s of 1, and the cloud cost 6,595 node-seconds of 6,400. No acknowledged segment was lost. Stalls excused 0.0034, mostly the handshakes after a kill. It cost 83 core-hours.
+
+Goodput was 0.910, reach 0.997 and the part delay's p99 0.82 s, with 229,921 viewers. The lost region cost 9,623 lowered sessions, which the file allows. The two faults of edges cost 81 allowed misses.
+The 79 hosts were 1 for the directory and 8 for origins, of 4 cores, and 4 for central relays, 6 for sellers and 60 for edges, of 8. The layout weighs regions by their viewers, and so left two of the 60 without an edge, and gave two others a second one.
+
+| Phase | Machines | Half | 90% | Last | Why the last were last |
+| --- | --- | --- | --- | --- | --- |
+| An edge is 90% reserved, s after the opening | 60 | 19.0 | 20.0 | 20.0 | No tail |
+| A cloud relay that later booted is ordered | 33 | 3.6 | 4.5 | 8.5 | The ramp |
+| It has booted | 33 | 61.5 | 82.1 | 89.6 | A boot of 86 s |
+| It is 90% reserved, s after its boot | 33 | 7.0 | 8.4 | 13.9 | Not traced |
+| It is returned, s after the fall began, with a limit of 11 | 33 | 41.5 | 54.1 | 56.0 | The policy's wait, and then two rounds of HLS drains |
+
+At most about 1,200 viewers queued before the loss of the region. The share at their rendition never stayed at 98%. A join is answered in 0.04 s at the median. A part arrives after 0.33 s.
+
+| Hosts, from 70 to 210 s | Computing | Kernel | Waiting for disk | Stolen | Idle | A quarter stolen for 10 s | Cores of the nodes; cores' worth waiting to run |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 58 with edges, cloud relays and viewers | 13% | 21% | 0% | 5% | 61% | 3 hosts | 58; 10 |
+| 4 with central relays | 12% | 25% | 0% | 10% | 54% | 1 | 4.8; 2.2 |
+| 8 with origins (disks 6% busy) | 10% | 17% | 0.9% | 6% | 67% | 0 | 3.9; 1.7 |
+| 1 with the directory | 7% | 5% | 0.1% | 2% | 86% | 0 | 0.4; 0.3 |
+
+The laboratory took 51 cores for clients and 31 for batching packets.
+
+| Loss | Evidence | Cause |
+| --- | --- | --- |
+| 1,566 misses on 62 long-tail streams, captured from 146 to 158 s | The host of two central relays lost 3 to 4.4 cores from 151 s. Their send queues to the halls waited over 3 s | A starved gateway. Two of the eight were on that host, which is more than one failure |
+| 914 misses at the relays of two hosts | Their edges needed 0.68 to 0.88 cores and got 0.6 to 0.7, with a fifth of the host idle | A full relay whose CPU slows. A link of 450 Mbit/s gets one delivery worker, which on these hosts needed most of a core. Real bytes would give it as many as its processors |
+| 493 lowered sessions | Nearly all left two cloud relays that got 0.4 to 0.65 cores and needed 0.73 to 0.77 | The same, in a full cluster |
+| 96 other misses | Spread over the run | Not traced |
+| The wait | From 191 to 199 s the queue grew by 1,100 a second, which is about every newcomer, to 9,412. It was under 1,400 at 203 s. The edges were full, and the cloud relays had 1.6 to 2.5 Gbit/s free | Inferred from the design: a large loss holds everything for 3 s, and then what its lowered viewers lack. Over 1% of the run's joins arrive in that time |
+| The join answer | 3,704 connections were closed before their handshake | Not traced; the joins were not recorded by time |
+| The cost | The lost region ordered 5 boots that were cancelled after 18 s. Only a fifth of the relays may drain at once, so about 12 instances waited for a second round | About 90 and 150 node-seconds, which together exceed the excess of 195 |
+
+Twice the size was not run, since the budget was spent. At this size the product gave way first, on slow hosts.
+
+## The smaller files, on 0b53b999
+
+They cost 21 core-hours, with the files' own seeds. Nothing was excused, and no run had a violation. `many-edges` was not run.
+
+| Scenario | Verdict | 98% admitted, s | At their rendition, s | Edge hosts: computing, kernel, stolen, idle |
+| --- | --- | --- | --- | --- |
+| `flash-sale` | **Failed**: ack p99 0.507 s of 0.5 | 44 | 73 | 8%, 25%, 3%, 65% |
+| `https-sale` | Passed | 49 | 65 | 7%, 14%, 2%, 77% |
+| `starved` | Passed | It has no cloud | | 9%, 12%, 1%, 78% |
+| `split-ownership` | Passed | 54 | 54 | 5%, 16%, 1%, 77% |
+
+In `flash-sale`, 65% of the acks over 0.5 s were of sellers that began at one of the six gateways, in 84 separate seconds during the sale and long after it. The median ack took 0.13 s. No link dropped a packet, and no host was short of CPU. The cause was not found.
+
+## What stands in the way
+
+The target passed one of its two runs on the final code. Both were valid, with idle cores polling and about four edges on a host.
+
+1. Up to one host in twenty is left 2 to 3 cores at some time. Its edges miss segments before they have evacuated, and its viewers miss more than the rule for stalls excuses. Only less load on each host has prevented that.
+2. The directory's leader needs more than 4 cores to follow 2,400 new sellers a second.
+3. With browsers, a lost region makes newcomers wait for about 10 s, and a relay of real size has too little CPU in reserve on a slow processor.
