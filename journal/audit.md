@@ -304,3 +304,17 @@ The eight full `-timeliness` runs at `-scale 1` that are recorded from 764b9c9 o
 | The simulator checks the backlog and the losses of a broadcaster that leaves | Stricter |
 | The simulator counts a backfilling broadcaster as disconnected | Weaker: promise 5 is not judged for it. No seed runs a backfill after a takeover |
 | The test of earlier epochs is deleted | Justified: it went with its code, and backfills have their own |
+
+## On the final product code
+
+On 0b53b999 with the new seed 4101, once each, side by side on 3 to 6 cores of their own. Steal time was at most 0.2%. The gate's thirteen scenarios and its tour also passed twice on that commit, with seed 1.
+
+| Run | Covers | Result |
+| --- | --- | --- |
+| `everything -tls` | RTMP, SRT, WHIP, rewinds and clips through single faults, site cuts and a surge | Passed in 431 s |
+| `overlap -tls` | The same clients, with up to four faults at once | Passed in 278 s |
+| `churn`, `queue` | A standing queue through faults | Passed in 189 and 337 s. The expected failure of the queue's order did not occur |
+| The three runs of `make audit` | The tour with `-race-nodes -tls`, `-timeliness -scale 3` and `standing` | Passed in 177, 396 and 162 s |
+| `make test-upgrade` | A loaded cluster rolls from 0001eadc | Passed in 178 s, with no miss and a longest delay of 2.05 s |
+
+The checker [excuses two known issues](gate.md#repetitions-of-the-checks) that it used to fail on. Three second readers called that a loosening, and it is one.

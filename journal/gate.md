@@ -123,3 +123,12 @@ Other runs looked for dependence on an idle host:
 
 66 ran once on the new launcher, at idle priority on a busy machine. 57 passed, and 6 were expected failures. Three gave no verdict, since they were starved:
 both variants of `batch-job-queues-newcomers`, and `player/cdn-viewer-loses-session.mjs`.
+
+## Whole runs
+
+| Commit | Result |
+| --- | --- |
+| 0b53b999 | Passed in 1,429 s |
+| 0b53b999 | Failed after 1,452 s, only by [a crash of the race detector](bugs/race-detector-crashes-in-a-bubble.md) |
+
+On that commit `make test-short` took 98 s on 8 cores, with no cached results.
