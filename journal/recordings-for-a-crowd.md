@@ -116,3 +116,13 @@ The first release stored no shows, so its recordings could not be clipped, kept 
 ## A rollback
 
 An origin of 0001eadc ignores orders, so it would serve a deleted show and expire a clip. A marker with another format version stops it on a disk that has saved an order. The directory refuses it on any other disk.
+
+## Memory of a day-long playlist
+
+A scratch copy of `BenchmarkDayLongPlaylist` on 0b53b999 held every response at its first write, and read the live heap of the process, which also has both halls and a central relay. Each audience had a new edge, and ran once.
+
+| Requests at once, all answered with 200 | 1 | 30 | 300 | 3,000 |
+| --- | --- | --- | --- | --- |
+| Heap, MB | 12 | 15 | 19 | 30 |
+
+The audience shares one playlist. Each further request adds about 6 KB, including the benchmark's own request.
