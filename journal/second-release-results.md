@@ -43,7 +43,7 @@ A pass means no violation, and every limit of the file met. Void means that the 
 | `many-edges` | 1102 | 29 × 8 | pass | 0.983, 0.996 | 0.962 | 0.219 | 1.16 | 0.477 | 276,083 |
 
 Goodput has one value for each window of the file. It is measured against a reference scaler's capacity, and so can exceed 1.
-[Performance](../docs/performance.md#parts) has the delay of parts, and [the journal](first-release-results.md) the first release's runs and its comparison with the first version.
+[Performance](earlier-measurements.md#parts) has the delay of parts, and [the journal](first-release-results.md) the first release's runs and its comparison with the first version.
 
 ## Random faults
 

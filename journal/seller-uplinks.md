@@ -29,7 +29,7 @@ Real processes on 4 cores of a shared machine, one run each. Every row includes 
 | | BBR | 2 | 0.995 | 0.995 | 1.23 | 0, 0, 1.2% | Passed |
 | Resends wait for 3 s without a backlog, and a relapse backs off twice | CUBIC | 1 | 0.958 | 0.538 | 30 | 0, 1.4%, 12% | |
 
-The first step was not taken apart. An earlier prototype of BBR alone left 3,681 misses. The final runs are in [the performance page](../docs/performance.md#phones-as-sellers).
+The first step was not taken apart. An earlier prototype of BBR alone left 3,681 misses. The final runs are in [the performance page](earlier-measurements.md#phones-as-sellers).
 
 ## Wrong guesses
 
